@@ -360,14 +360,21 @@ final class QueryProtocol {
     }
 
     private void copyAll(CopyOut format, Result whole) throws IOException {
-      output.beginCopy(whole.fields().size());
+      output.beginCopy(whole.fields().size(), format.isBinary());
       Optional<String> header = format.header(whole.fields());
       if (header.isPresent()) {
         output.copyLine(header.get());
       }
       for (List<@Nullable String> row : whole.rows()) {
         memory.awaitClient();
-        output.copyLine(format.line(whole.fields(), row));
+        if (format.isBinary()) {
+          output.copyRow(row, whole.fields(), sent++ == 0);
+        } else {
+          output.copyLine(format.line(whole.fields(), row));
+        }
+      }
+      if (format.isBinary()) {
+        output.endBinaryCopy(sent == 0);
       }
       output.signal(Signal.COPY_DONE);
       output.complete("COPY " + whole.rows().size());

@@ -8,6 +8,7 @@ import static org.muster.peer.postgres.ScriptedPact.READABLE_ID;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -42,6 +43,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.LocalPact;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
@@ -61,6 +62,7 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.Planner;
 import org.muster.sql.lists.AttachedList;
 import org.postgresql.core.BaseConnection;
@@ -911,14 +913,17 @@ class PostgresServerTest {
     }
   }
 
-  @Test
-  @ExpectedFailure(
-      value = "answer-as-a-parameter-has-no-columns",
-      showing = "RevalidateCachedQuery")
-  void theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry() throws IOException {
+  /** The peer cannot tell these two apart when it describes them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "count"})
+  void noRowOfAnUnknownAnswerIsSentUnderAWrongDescription(String columns) throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
-      assertThat(describeAndReadAnAnswer(client)).contains("9007199254740993");
+      client.prepare("SELECT " + columns + " FROM muster_answer($1)");
+      assertThat(client.execute(READABLE_ID))
+          .contains("0A000", "RevalidateCachedQuery")
+          .doesNotContain("9007199254740993");
     }
+    assertThat(pact.asked).isEmpty();
   }
 
   @Test
@@ -937,13 +942,10 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "ordinary-parameters-were-rejected",
-      showing = "expected: 't' but was: 'E'")
   void aSettingsNameMayBeAParameter() throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       client.prepare("SELECT current_setting($1)");
-      assertThat(client.execute("muster.min_coverage")).contains("SELECT 1");
+      assertThat(client.execute("muster.min_coverage")).contains("0.9", "SELECT 1");
     }
   }
 
@@ -986,11 +988,36 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedFailure(value = "ordinary-parameters-were-rejected", showing = "actual: [25]")
   void aParameterOfTheCatalogueHasTheTypeOfItsUse() throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       assertThat(client.prepare("SELECT typname FROM pg_type WHERE oid = $1"))
           .containsAnyOf(Oid.OID, Oid.INT4, Oid.INT8);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT typname FROM pg_type WHERE oid = ANY($1) AND typisdefined = $2 | int4[] bool | {869};t | inet
+          SELECT typname FROM pg_type WHERE oid IN ($1, $2) ORDER BY 1 LIMIT $3 | int4 int4 int8 | 869;650;1 | cidr
+          SELECT typname FROM pg_type WHERE ($1 IS NULL OR oid = $1) AND typname LIKE $2 | int4 text | 869;i% | inet
+          SELECT typname FROM pg_type WHERE oid = CAST($1 AS bigint) | int8 | 869 | inet
+          SELECT attname FROM pg_attribute WHERE attrelid = $1::regclass AND attnum = $2::int | text int4 | sites;3 | region
+          SELECT $1 AS given, $2, typname FROM pg_type WHERE typname = ANY($3) | text text text[] | a;b;{inet} | inet
+          SELECT $1::regtype | text | inet | 869
+          SELECT pg_catalog.format_type($1, $2) | oid int4 | 869;-1 | inet
+          SELECT current_setting($1, $2) IS NULL, current_setting($3) | text bool text | app.none;t;TimeZone | UTC
+          SELECT set_config($1, $2, $3) | text text bool | muster.min_coverage;0.25;f | 0.25
+          """)
+  void aStatementOnTheCatalogueRunsAsItWasDescribed(
+      String sql, String types, String values, String row) throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      assertThat(client.prepare(sql))
+          .containsExactlyElementsOf(
+              Stream.of(types.split(" ", -1)).map(name -> ValueType.named(name).oid()).toList());
+      assertThat(client.execute(values.split(";", -1))).contains(row, "SELECT 1");
     }
   }
 
@@ -1219,7 +1246,6 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedFailure(value = "types-lack-their-receiving-functions", showing = "(0 rows)")
   void typesAreListedThroughTheirReceivingFunctions() throws IOException {
     assertThat(psql("").run("SELECT typname FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive"))
         .contains("inet");
@@ -1268,6 +1294,12 @@ class PostgresServerTest {
           SELECT c.reltype, pg_get_partkeydef(c.oid), pg_get_expr(c.relpartbound, c.oid), d.description FROM pg_class c LEFT JOIN pg_description d ON d.objoid = c.oid AND d.classoid = 'pg_class'::regclass WHERE relname = 'flows' => 0|||
           SELECT pg_get_expr(f.adbin, f.adrelid, true), d.objid, a.attnum FROM pg_attribute a LEFT JOIN pg_attrdef f ON f.adrelid = a.attrelid LEFT JOIN pg_depend d ON d.refobjid = a.attrelid WHERE attname = 'region' => ||3
           SELECT r.rolname, d.description FROM pg_roles r LEFT JOIN pg_shdescription d ON d.objoid = r.oid => muster|
+          SELECT count(*) FROM pg_type WHERE oid = ANY ('{16,20,23}') AND oid <> ALL ('{20}') AND NOT oid = ANY ('{}') => 2
+          SELECT a.typname, p.proname FROM pg_type AS a JOIN pg_proc p ON p.oid = a.typreceive LEFT JOIN pg_type e ON e.oid = a.typelem WHERE e.typname = 'inet' => _inet|array_recv
+          SELECT typreceive, typsend FROM pg_catalog.pg_type WHERE (typreceive != 0 OR typsend != 0) AND typreceive::TEXT != 'array_recv' AND oid = 23 => int4recv|int4send
+          SELECT t.typinput = 'pg_catalog.array_in'::regproc, typinput::text, typmodin, typmodin::oid FROM pg_type t WHERE oid = 1007 => t|array_in|-|0
+          SELECT oid::regproc FROM pg_proc WHERE oid IN (SELECT typoutput::oid FROM pg_type WHERE oid = 869) => inet_out
+          SELECT current_setting(name), current_setting('jit'), current_setting('app.none', true) FROM pg_settings WHERE name = 'server_version_num' => 150000|off|
           """)
   void theCatalogueHasPostgresqlsShape(String sql, String row) throws IOException {
     assertThat(psql("target_session_attrs=primary").run(sql)).endsWith("\n" + row + "\n(1 row)\n");
@@ -1295,6 +1327,23 @@ class PostgresServerTest {
     assertThat(psql("").run("COPY flows TO STDOUT (DELIMITER ':')"))
         .contains(":2001\\:db8\\:\\:1:", "\n\\N:\\N:\\N:10000:");
     assertThat(psql("").run("COPY flows FROM STDIN")).startsWith("ERROR:  0A000");
+  }
+
+  /** Arrow's ADBC driver reads every result in this way. */
+  @Test
+  void copyWritesPostgresqlsBinaryFormat() throws SQLException, IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (var connection = connect("secret", "")) {
+      connection
+          .unwrap(BaseConnection.class)
+          .getCopyAPI()
+          .copyOut(
+              "COPY (SELECT oid, typdefault FROM pg_type WHERE oid = 16) TO STDOUT (FORMAT binary)",
+              file);
+    }
+    assertThat(file.toByteArray())
+        .asHexString()
+        .isEqualTo("5047434F50590AFF0D0A000000000000000000" + "00020000000400000010FFFFFFFF" + "FFFF");
   }
 
   @Test

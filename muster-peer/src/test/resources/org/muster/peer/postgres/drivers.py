@@ -91,6 +91,16 @@ async def use_asyncpg() -> None:
             assert [row["site"] for row in await cursor.fetch(3)] == SITES[:3]
 
 
+async def explore_with_asyncpg() -> None:
+    connection = await asyncpg.connect(URL)
+    assert await connection.fetchval("SELECT typname FROM pg_type WHERE oid = $1", 869) == "inet"
+    assert await connection.fetchval("SELECT count(*) FROM pg_type WHERE oid = ANY($1)", [16, 869]) == 2
+    assert await connection.fetchval("SELECT format_type($1, $2)", 20, -1) == "bigint"
+    await connection.execute("SELECT set_config($1, $2, $3)", "muster.min_coverage", "0.5", False)
+    assert await connection.fetchval("SELECT current_setting($1)", "muster.min_coverage") == "0.5"
+    await connection.close()
+
+
 async def lose_no_scope() -> None:
     async def narrow(connection: asyncpg.Connection) -> None:
         await connection.execute("SET muster.sites = 'site-0001'")
@@ -112,5 +122,6 @@ async def lose_no_scope() -> None:
 asyncio.run(lose_no_scope())
 use_psycopg()
 asyncio.run(use_asyncpg())
+asyncio.run(explore_with_asyncpg())
 use_sqlalchemy("psycopg")
 use_sqlalchemy("psycopg2")

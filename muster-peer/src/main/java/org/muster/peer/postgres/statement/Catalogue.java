@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -17,7 +18,6 @@ import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.functions.Functions;
-import org.muster.sql.syntax.Lexeme;
 
 /**
  * Recognises the queries with which clients explore the schema, and has them answered by the {@link
@@ -40,6 +40,9 @@ final class Catalogue {
           "regtype",
           "to_regclass",
           "to_regtype",
+          "format_type",
+          "obj_description",
+          "col_description",
           "has_table_privilege",
           "session_user");
 
@@ -55,7 +58,6 @@ final class Catalogue {
           "pg_inherits",
           "pg_index",
           "pg_constraint",
-          "pg_proc",
           "pg_enum",
           "pg_extension",
           "pg_trigger");
@@ -142,25 +144,7 @@ final class Catalogue {
       return Result.select(
           List.of(new ResultColumn("?column?", ValueType.INTEGER)), List.of(Arrays.asList("1")));
     }
-    Map<String, String> shown = new TreeMap<>(settings.all());
-    shown.putAll(Settings.FIXED);
-    String sql = CatalogueDialect.translate(statement, settings);
-    CatalogueDatabase.Reply reply =
-        questions
-            .await(
-                CatalogueProcess.query(
-                        CatalogueContents.script(database, user, shown, statement)
-                            + cursorsFor(statement),
-                        sql)
-                    .completeOnTimeout(
-                        Optional.empty(),
-                        settings.terms().getDeadlineMillis(),
-                        TimeUnit.MILLISECONDS))
-            .orElseThrow(
-                () ->
-                    new SqlError(
-                        SqlError.State.OVERLOADED,
-                        "The catalogue could not answer by the deadline."));
+    CatalogueDatabase.Reply reply = ask(statement, false);
     try {
       return CatalogueProcess.resultOf(reply);
     } catch (SqlError beyondDuckDb) {
@@ -171,26 +155,50 @@ final class Catalogue {
     }
   }
 
-  /** The types of the parameters that the statement casts, by their numbers. */
-  static Map<Integer, ValueType> parameterTypes(SqlText statement) {
-    Map<Integer, ValueType> types = new HashMap<>();
-    for (int index = 0; index < statement.size(); index++) {
-      if (statement.kind(index) == Lexeme.Kind.PARAMETER && statement.has(index + 1, ":", ":")) {
-        String name = statement.value(index + 3) + (statement.has(index + 4, "[") ? "[]" : "");
-        types.putIfAbsent(Integer.valueOf(statement.value(index)), ValueType.named(name));
-      }
+  /** The types that the statement's parameters have by their uses, by their numbers. */
+  Map<Integer, ValueType> parameterTypes(SqlText statement, Set<Integer> open) throws SqlError {
+    Map<Integer, ValueType> stated = CatalogueParameters.statedTypes(statement);
+    if (stated.keySet().containsAll(open)) {
+      return stated;
     }
+    Map<Integer, ValueType> types = new HashMap<>(ask(statement, true).parameterTypes());
+    types.putAll(stated);
     return types;
   }
 
+  private CatalogueDatabase.Reply ask(SqlText statement, boolean isForParameterTypes)
+      throws SqlError {
+    Map<String, String> shown = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    shown.putAll(Settings.FIXED);
+    settings.all().forEach(shown::putIfAbsent);
+    SettingNames.WHEN_UNSET.forEach(shown::putIfAbsent);
+    var request =
+        new CatalogueDatabase.Request(
+            CatalogueContents.script(database, user, shown, statement) + cursorsFor(statement),
+            CatalogueDialect.translate(statement, settings),
+            isForParameterTypes);
+    return questions
+        .await(
+            CatalogueProcess.query(request)
+                .completeOnTimeout(
+                    Optional.empty(), settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS))
+        .orElseThrow(
+            () ->
+                new SqlError(
+                    SqlError.State.OVERLOADED, "The catalogue could not answer by the deadline."));
+  }
+
   private static boolean isSurelyEmpty(SqlText statement) {
+    // Muster lists no functions but those of its types.
+    boolean isAboutTypes =
+        names(statement).mapToObj(statement::value).anyMatch(CatalogueContents::isFunctionColumn);
     // The JDBC driver calls this function only to list keys, and Muster's tables have no keys.
     return statement.find("_pg_expandarray") >= 0
         || names(statement)
             .filter(
                 index -> statement.token(index).depth() == 0 && !isOuterJoined(statement, index))
             .mapToObj(statement::value)
-            .anyMatch(ALWAYS_EMPTY::contains);
+            .anyMatch(name -> ALWAYS_EMPTY.contains(name) || (name.equals("pg_proc") && !isAboutTypes));
   }
 
   private static boolean isOuterJoined(SqlText statement, int table) {

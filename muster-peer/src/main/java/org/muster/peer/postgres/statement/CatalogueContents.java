@@ -21,6 +21,9 @@ import org.muster.peer.postgres.wire.ValueType;
 final class CatalogueContents {
   private static final String SCRIPT = read("catalogue.sql");
 
+  /** A regproc, which is kept as the function's name. */
+  private static final String FUNCTION = "TEXT DEFAULT '-'";
+
   /**
    * By their letters in catalogue-tables.txt. PostgreSQL mostly writes "none" as 0, not as NULL.
    */
@@ -41,7 +44,9 @@ final class CatalogueContents {
           "I",
           "INTEGER[]",
           "T",
-          "TEXT[]");
+          "TEXT[]",
+          "p",
+          FUNCTION);
 
   /** The statement that makes each table, by the table's name. */
   private static final ImmutableMap<String, String> TABLES = readTables();
@@ -64,7 +69,7 @@ final class CatalogueContents {
         CREATE SCHEMA standard;
         CREATE TABLE session AS SELECT %s AS database_name, %s AS user_name;
         CREATE TABLE settings AS FROM (VALUES %s) t (name, setting);
-        CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length, category);
+        CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length, category, stem);
         CREATE TABLE fields AS FROM (VALUES %s) t (relation, table_name, number, name, type, nullable);
         """
             .formatted(quote(database), quote(user), values, types(), fields())
@@ -79,6 +84,11 @@ final class CatalogueContents {
 
   static boolean hasTable(String name) {
     return TABLES.containsKey(name);
+  }
+
+  /** Whether this is a column of pg_type that names a function. */
+  static boolean isFunctionColumn(String name) {
+    return TABLES.getOrDefault("pg_type", "").contains('"' + name + "\" " + FUNCTION);
   }
 
   private static ImmutableMap<String, String> readTables() {
@@ -110,9 +120,17 @@ final class CatalogueContents {
   private static String types() {
     StringJoiner rows = new StringJoiner(", ");
     for (ValueType type : ValueType.values()) {
-      rows.add(row(type.oid(), type.shortName(), type.sqlName(), type.length(), category(type)));
+      rows.add(row(type.oid(), type.shortName(), type.sqlName(), type.length(), category(type), stem(type)));
     }
     return rows.toString();
+  }
+
+  /** How the names of the type's functions begin, as in int4recv and inet_recv. */
+  private static String stem(ValueType type) {
+    return switch (type) {
+      case NUMERIC, DATE, TIMESTAMP, INSTANT, INTERVAL, INET, CIDR -> type.shortName() + "_";
+      default -> type.element().isPresent() ? "array_" : type.shortName();
+    };
   }
 
   private static String category(ValueType type) {

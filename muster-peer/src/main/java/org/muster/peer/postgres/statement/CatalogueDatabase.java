@@ -15,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +82,21 @@ final class CatalogueDatabase {
           "abs",
           "regexp_full_match");
 
-  /** The script makes the tables that the query reads. */
-  record Request(String script, String sql) {}
+  /**
+   * The script makes the tables that the query reads.
+   *
+   * @param isForParameterTypes whether the query is only to be prepared
+   */
+  record Request(String script, String sql, boolean isForParameterTypes) {}
 
-  /** The rows, or else why there are none. */
+  /** The rows or the parameters' types, or else why there are none. */
   record Reply(
-      List<ResultColumn> fields, List<List<@Nullable String>> rows, @Nullable String trouble) {
+      List<ResultColumn> fields,
+      List<List<@Nullable String>> rows,
+      Map<Integer, ValueType> parameterTypes,
+      @Nullable String trouble) {
     static Reply failure(String trouble) {
-      return new Reply(List.of(), List.of(), trouble);
+      return new Reply(List.of(), List.of(), Map.of(), trouble);
     }
   }
 
@@ -111,16 +119,41 @@ final class CatalogueDatabase {
           .call(
               () -> {
                 statement.execute(request.script());
-                return new CatalogueDatabase(connection).select(request.sql());
+                CatalogueDatabase database = new CatalogueDatabase(connection);
+                return request.isForParameterTypes()
+                    ? database.typeParameters(new SqlText(request.sql()))
+                    : database.select(request.sql());
               });
     } catch (SQLException | RuntimeException trouble) {
       return Reply.failure(String.valueOf(trouble.getMessage()).replaceFirst(".*\nError: ", ""));
     }
   }
 
-  private Reply select(String sql) throws SQLException {
+  private Reply typeParameters(SqlText statement) {
+    return new Reply(
+        List.of(), List.of(), CatalogueParameters.typesByUse(statement, this::typeOfParameter), null);
+  }
+
+  private Optional<ValueType> typeOfParameter(String sql) {
+    try (PreparedStatement prepared = connection.prepareStatement(checked(sql))) {
+      return Optional.of(prepared.getParameterMetaData().getParameterTypeName(1))
+          .filter(name -> !name.equals("INVALID"))
+          .map(CatalogueDatabase::typeCalled);
+    } catch (SQLException _) {
+      // If the statement has a mistake, that is reported with its columns.
+      return Optional.empty();
+    }
+  }
+
+  /** The only form in which a client's text is given to DuckDB. */
+  private String checked(String sql) throws SQLException {
     String bounded = "SELECT * FROM (\n" + sql + "\n) LIMIT " + (MOST_ROWS + 1);
     checkFunctions(bounded);
+    return bounded;
+  }
+
+  private Reply select(String sql) throws SQLException {
+    String bounded = checked(sql);
     try (Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(LONGEST_SECONDS);
       try (ResultSet results = statement.executeQuery(bounded)) {
@@ -142,7 +175,7 @@ final class CatalogueDatabase {
         if (rows.size() > MOST_ROWS) {
           throw new SQLException("It gives more than " + MOST_ROWS + " rows.");
         }
-        return new Reply(fields, rows, null);
+        return new Reply(fields, rows, Map.of(), null);
       }
     }
   }
@@ -172,8 +205,19 @@ final class CatalogueDatabase {
   private static List<ResultColumn> fieldsOf(ResultSetMetaData columns) throws SQLException {
     List<ResultColumn> fields = new ArrayList<>();
     for (int column = 1; column <= columns.getColumnCount(); column++) {
-      ValueType type =
-          switch (columns.getColumnTypeName(column)) {
+      // PostgreSQL names a column after its function, without the arguments, and never after a value.
+      String name =
+          columns
+              .getColumnLabel(column)
+              .replaceFirst("(?s)^'.*", "?column?")
+              .replaceFirst("(?s)(_star)?\\(.*", "");
+      fields.add(new ResultColumn(name, typeCalled(columns.getColumnTypeName(column))));
+    }
+    return fields;
+  }
+
+  private static ValueType typeCalled(String name) {
+    return           switch (name) {
             case "BOOLEAN" -> ValueType.BOOLEAN;
             case "SMALLINT", "INTEGER" -> ValueType.INTEGER;
             case "BIGINT" -> ValueType.BIGINT;
@@ -186,12 +230,6 @@ final class CatalogueDatabase {
             case "BIGINT[]" -> ValueType.BIGINT_ARRAY;
             default -> ValueType.TEXT;
           };
-      // PostgreSQL names a column after its function, without the arguments.
-      fields.add(
-          new ResultColumn(
-              columns.getColumnLabel(column).replaceFirst("(?s)(_star)?\\(.*", ""), type));
-    }
-    return fields;
   }
 
   private static @Nullable String text(ResultSet results, int column, ValueType type)

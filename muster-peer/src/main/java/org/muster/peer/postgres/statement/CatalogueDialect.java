@@ -16,7 +16,12 @@ import org.muster.sql.syntax.Rejection;
 final class CatalogueDialect {
   /** A value of these types is an object's number, which is written and shown as its name. */
   private static final ImmutableSet<String> OBJECT_TYPES =
-      ImmutableSet.of("regclass", "regtype", "regnamespace");
+      ImmutableSet.of("regclass", "regtype", "regproc", "regnamespace");
+
+  private static final ImmutableSet<String> NUMBER_TYPES =
+      ImmutableSet.of("oid", "int", "int4", "integer", "int8", "bigint");
+
+  private static final ImmutableSet<String> COMPARISONS = ImmutableSet.of("=", "!", "<", ">", "in");
 
   /** What takes the place of so many tokens. */
   private record Replacement(int length, String sql) {}
@@ -80,8 +85,12 @@ final class CatalogueDialect {
     } else if (statement.has(index, "json_build_object", "(")) {
       return new Replacement(1, "json_object");
     } else if (statement.has(index, "current_setting", "(") && isLoneLiteral(index + 2)) {
-      return new Replacement(
-          1 + statement.bracketed(index + 1), quote(settings.show(statement.value(index + 2))));
+      // An unknown name gets the error that SHOW gives.
+      var _ = settings.show(statement.value(index + 2));
+    } else if (isAmongLiterals(index)) {
+      return amongLiterals(index);
+    } else if (isFunctionAsNumber(index)) {
+      return new Replacement(1, statement.value(index) + ".number_of_object('regproc')");
     } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
       // Grafana's way of listing the search path, with set-returning functions in FROM.
       return new Replacement(statement.bracketed(index), "('public')");
@@ -109,11 +118,11 @@ final class CatalogueDialect {
             || (statement.isName(index - 1)
                 && !statement.has(index - 2, ":")
                 && !statement.has(index - 1, "null"));
-    return followsOperand && isObjectCast(index) ? new Replacement(3, nameCall(index + 2)) : null;
+    return followsOperand && isObjectCast(statement, index) ? new Replacement(3, nameCall(index + 2)) : null;
   }
 
   private @Nullable Replacement literalAt(int index) throws SqlError {
-    if (isObjectCast(index + 1)) {
+    if (isObjectCast(statement, index + 1)) {
       return new Replacement(4, object(index, index + 3, index + 4));
     }
     boolean isArray =
@@ -121,14 +130,36 @@ final class CatalogueDialect {
             || (statement.has(index + 1, "as") && statement.has(index + 3, "["))
             || statement.has(index - 2, "any", "(")
             || statement.has(index - 2, "all", "(");
-    return isArray ? new Replacement(1, list(statement.value(index))) : null;
+    return isArray ? new Replacement(1, "[" + elementsOf(statement.value(index)) + "]") : null;
   }
 
-  private static String list(String array) throws SqlError {
+  /** Whether {@code = ANY ('{...}')} or {@code <> ALL ('{...}')} begins here. */
+  private boolean isAmongLiterals(int index) {
+    boolean isNegated =
+        statement.has(index, "<", ">", "all", "(") || statement.has(index, "!", "=", "all", "(");
+    int array = index + (isNegated ? 4 : 3);
+    return (isNegated
+            || (statement.has(index, "=", "any", "(")
+                && !COMPARISONS.contains(statement.value(index - 1))))
+        && statement.kind(array) == Lexeme.Kind.STRING
+        && statement.has(array + 1, ")");
+  }
+
+  /** In a list the elements would be texts. After IN they take the type of the other side. */
+  private @Nullable Replacement amongLiterals(int index) throws SqlError {
+    boolean isNegated = !statement.has(index, "=");
+    int length = isNegated ? 6 : 5;
+    String elements = elementsOf(statement.value(index + length - 2));
+    return elements.isEmpty()
+        ? null
+        : new Replacement(length, (isNegated ? " NOT IN (" : " IN (") + elements + ")");
+  }
+
+  private static String elementsOf(String array) throws SqlError {
     try {
       return ArraySyntax.elementsOf(array).stream()
           .map(element -> element.map(SqlText::quote).orElse("NULL"))
-          .collect(joining(",", "[", "]"));
+          .collect(joining(","));
     } catch (Rejection | IllegalArgumentException malformed) {
       throw new SqlError(State.INVALID_VALUE, "An array is malformed: " + malformed.getMessage());
     }
@@ -136,12 +167,30 @@ final class CatalogueDialect {
 
   /** Whether a call's only argument is a literal, which a driver may have cast. */
   private boolean isLoneLiteral(int index) {
-    return statement.has(index + 1, ")")
-        || (statement.has(index + 1, ":", ":") && statement.has(index + 4, ")"));
+    return statement.kind(index) == Lexeme.Kind.STRING
+        && (statement.has(index + 1, ")")
+            || (statement.has(index + 1, ":", ":") && statement.has(index + 4, ")")));
   }
 
-  private boolean isObjectCast(int index) {
-    return statement.has(index, ":", ":") && OBJECT_TYPES.contains(statement.value(index + 2));
+  /** A regproc is shown as a name, but is a number where it is compared, or cast to one. */
+  private boolean isFunctionAsNumber(int index) {
+    if (!statement.isName(index) || !CatalogueContents.isFunctionColumn(statement.value(index))) {
+      return false;
+    } else if (statement.has(index + 1, ":", ":")) {
+      return NUMBER_TYPES.contains(statement.value(index + 3));
+    }
+    int before = index - (statement.has(index - 1, ".") ? 3 : 1);
+    int after = index + (statement.has(index + 1, "not") ? 2 : 1);
+    return COMPARISONS.contains(statement.value(before))
+        || statement.has(before - 3, "operator", "(")
+        || statement.has(after, "operator", "(")
+        || COMPARISONS.contains(statement.value(after))
+        || (statement.has(after, "as") && NUMBER_TYPES.contains(statement.value(after + 1)));
+  }
+
+  static boolean isObjectCast(SqlText statement, int index) {
+    int type = index + (statement.has(index + 2, "pg_catalog", ".") ? 4 : 2);
+    return statement.has(index, ":", ":") && OBJECT_TYPES.contains(statement.value(type));
   }
 
   private boolean endsObjectCast(int index) {
@@ -153,7 +202,7 @@ final class CatalogueDialect {
   private String object(int literal, int type, int next) {
     String number =
         "number_of_object(%s, %s)"
-            .formatted(quote(statement.value(type)), quote(statement.value(literal)));
+            .formatted(quote(statement.value(literal)), quote(statement.value(type)));
     return statement.has(next, ":", ":", "text") ? number + nameCall(type) : number;
   }
 

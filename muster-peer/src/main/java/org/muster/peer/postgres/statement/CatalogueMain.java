@@ -32,7 +32,7 @@ final class CatalogueMain {
   static void main() throws IOException, InterruptedException, ExecutionException {
     ObjectMapper json = new ObjectMapper();
     // Loading DuckDB does not count against the first query.
-    var _ = CatalogueDatabase.answer(new Request("SELECT 1", "SELECT 1"));
+    var _ = CatalogueDatabase.answer(new Request("SELECT 1", "SELECT 1", false));
     BufferedReader requests = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line = requests.readLine(); line != null; line = requests.readLine()) {
       Request request = json.readValue(line, Request.class);

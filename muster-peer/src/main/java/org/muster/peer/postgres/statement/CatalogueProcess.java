@@ -45,12 +45,8 @@ final class CatalogueProcess {
     var _ = thread.scheduleWithFixedDelay(this::endIfIdle, 10, 10, TimeUnit.SECONDS);
   }
 
-  /**
-   * The script makes the tables that the query reads. Completing the result drops a query that
-   * still waits.
-   */
-  static CompletableFuture<Optional<Reply>> query(String script, String sql) {
-    Request request = new Request(script, sql);
+  /** Completing the result drops a query that still waits. */
+  static CompletableFuture<Optional<Reply>> query(Request request) {
     return CompletableFuture.supplyAsync(() -> Optional.of(INSTANCE.ask(request)), INSTANCE.thread);
   }
 

@@ -44,6 +44,7 @@ public final class CopyOut {
 
   private final SqlText query;
   private final boolean isCsv;
+  private final boolean isBinary;
   private final boolean hasHeader;
   private final String delimiter;
   private final String quote;
@@ -61,8 +62,11 @@ public final class CopyOut {
     Map<String, String> options = optionsOf(statement, target + 2);
     String format = options.getOrDefault("format", "text").toLowerCase(Locale.ROOT);
     isCsv = format.equals("csv");
-    if (!isCsv && !format.equals("text")) {
-      throw new SqlError(State.UNSUPPORTED, "COPY's format must be text or csv.");
+    isBinary = format.equals("binary");
+    if (!isCsv && !isBinary && !format.equals("text")) {
+      throw new SqlError(State.UNSUPPORTED, "COPY's format must be text, csv or binary.");
+    } else if (isBinary && options.size() > 1) {
+      throw new SqlError(State.INVALID_VALUE, "A binary COPY takes no other option.");
     }
     hasHeader = TRUTHS.getOrDefault(options.get("header"), false);
     delimiter = options.getOrDefault("delimiter", isCsv ? "," : "\t").replace("\\t", "\t");
@@ -92,6 +96,10 @@ public final class CopyOut {
 
   public SqlText query() {
     return query;
+  }
+
+  public boolean isBinary() {
+    return isBinary;
   }
 
   /** The line of column names, if one is wanted. */

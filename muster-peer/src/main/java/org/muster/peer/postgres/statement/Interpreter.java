@@ -122,8 +122,11 @@ public final class Interpreter {
       }
     }
     Map<Integer, ValueType> found = new HashMap<>();
-    if (Catalogue.covers(statement) || AnswerParameters.areIn(statement)) {
-      found.putAll(Catalogue.parameterTypes(statement));
+    SqlText query = Cursors.queryOf(statement);
+    if (SessionCommands.setsConfiguration(query) || AnswerParameters.areIn(query)) {
+      found.putAll(CatalogueParameters.statedTypes(query));
+    } else if (Catalogue.covers(query)) {
+      found.putAll(catalogue.parameterTypes(query, open.keySet()));
     }
     if (!open.isEmpty()) {
       AnswerParameters.ifPossibleWithout(

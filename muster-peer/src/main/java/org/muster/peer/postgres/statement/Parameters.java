@@ -90,7 +90,9 @@ public final class Parameters {
   /** The statement with a NULL of the right type in the place of each parameter. */
   public static SqlText withNulls(SqlText statement, List<Integer> types, Interpreter interpreter)
       throws SqlError {
-    return new ParameterTyping(statement, types, Collections.nCopies(types.size(), null))
+    SqlText described =
+        Catalogue.covers(statement) ? CatalogueParameters.withStandIns(statement, types) : statement;
+    return new ParameterTyping(described, types, Collections.nCopies(types.size(), null))
         .bind(interpreter, List.of());
   }
 

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -16,6 +16,14 @@ import java.util.regex.Pattern;
  * because it may be a misspelt term, whose default must not quietly stay in force.
  */
 final class SettingNames {
+  /** The values of those unused settings that drivers read. */
+  static final ImmutableMap<String, String> WHEN_UNSET =
+      ImmutableMap.of(
+          "default_table_access_method", "heap",
+          "jit", "off",
+          "default_transaction_read_only", "on",
+          "default_transaction_isolation", "read committed");
+
   private static final ImmutableSet<String> OF_POSTGRES = read("unused-settings.txt");
 
   private static final Pattern LIKE_A_TERM =
@@ -44,16 +52,5 @@ final class SettingNames {
     } catch (IOException brokenJar) {
       throw new UncheckedIOException(brokenJar);
     }
-  }
-
-  /** The values of those unused settings that drivers read. */
-  static Optional<String> valueWhenUnset(String key) {
-    return switch (key) {
-      case "default_table_access_method" -> Optional.of("heap");
-      case "jit" -> Optional.of("off");
-      case "default_transaction_read_only" -> Optional.of("on");
-      case "default_transaction_isolation" -> Optional.of("read committed");
-      default -> Optional.empty();
-    };
   }
 }

@@ -255,7 +255,7 @@ public final class Settings {
   String show(String name) throws SqlError {
     return fixed(name)
         .or(() -> Optional.ofNullable(inForce.get(key(name))).map(Settings::shown))
-        .or(() -> SettingNames.valueWhenUnset(key(name)))
+        .or(() -> Optional.ofNullable(SettingNames.WHEN_UNSET.get(key(name))))
         .orElseThrow(() -> unknown(name));
   }
 

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.wire;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteArrayDataOutput;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the server's messages. Nothing is sure to leave before {@link #flush}. */
 public final class Outgoing {
+  /** A signature, no flags and no extension. */
+  private static final byte[] COPY_HEADER = "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(ISO_8859_1);
+
   /** The messages that say nothing but their type. */
   public enum Signal {
     PARSED('1'),
@@ -97,8 +101,18 @@ public final class Outgoing {
 
   public void row(List<@Nullable String> values, List<ResultColumn> fields, Formats formats)
       throws IOException {
+    row('D', new byte[0], values, fields, formats);
+  }
+
+  private void row(
+      char type,
+      byte[] prefix,
+      List<@Nullable String> values,
+      List<ResultColumn> fields,
+      Formats formats)
+      throws IOException {
     byte[] @Nullable [] encoded = new byte[values.size()][];
-    int length = Integer.BYTES + Short.BYTES + Integer.BYTES * encoded.length;
+    int length = Integer.BYTES + prefix.length + Short.BYTES + Integer.BYTES * encoded.length;
     for (int index = 0; index < encoded.length; index++) {
       String value = values.get(index);
       if (value != null) {
@@ -111,7 +125,7 @@ public final class Outgoing {
     }
     // The streams take a lock for each write, which was most of a row's cost.
     ByteBuffer message = ByteBuffer.allocate(1 + length);
-    message.put((byte) 'D').putInt(length).putShort((short) encoded.length);
+    message.put((byte) type).putInt(length).put(prefix).putShort((short) encoded.length);
     for (byte[] bytes : encoded) {
       if (bytes == null) {
         message.putInt(-1);
@@ -123,12 +137,27 @@ public final class Outgoing {
   }
 
   /** Announces a COPY of so many columns, all as text. */
-  public void beginCopy(int columns) throws IOException {
+  public void beginCopy(int columns, boolean isBinary) throws IOException {
     ByteArrayDataOutput body = ByteStreams.newDataOutput();
-    body.writeByte(0);
+    body.writeByte(isBinary ? 1 : 0);
     body.writeShort(columns);
-    body.write(new byte[Short.BYTES * columns]);
+    for (int column = 0; column < columns; column++) {
+      body.writeShort(isBinary ? 1 : 0);
+    }
     send('H', body);
+  }
+
+  /** Drivers expect the header of a binary COPY in one message with what follows it. */
+  public void copyRow(List<@Nullable String> values, List<ResultColumn> fields, boolean isFirst)
+      throws IOException {
+    row('d', isFirst ? COPY_HEADER : new byte[0], values, fields, Formats.BINARY);
+  }
+
+  public void endBinaryCopy(boolean hadNoRows) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.write(hadNoRows ? COPY_HEADER : new byte[0]);
+    body.writeShort(-1);
+    send('d', body);
   }
 
   public void copyLine(String line) throws IOException {

@@ -92,6 +92,11 @@ public enum ValueType {
     return Optional.ofNullable(element);
   }
 
+  /** The type of an array of these, if there is one. */
+  public Optional<ValueType> array() {
+    return Arrays.stream(values()).filter(type -> type.element == this).findFirst();
+  }
+
   public int oid() {
     return oid;
   }

@@ -106,9 +106,15 @@ INSERT INTO pg_type BY NAME
 SELECT t.oid, t.short_name AS typname, 11 AS typnamespace, 10 AS typowner, t.length AS typlen, 'b' AS typtype,
   t.category AS typcategory, true AS typisdefined, -1 AS typtypmod, ',' AS typdelim, 'i' AS typalign, 'p' AS typstorage,
   coalesce(e.oid, 0) AS typelem, coalesce(a.oid, 0) AS typarray,
-  CASE WHEN e.oid IS NULL THEN t.short_name || 'in' ELSE 'pg_catalog.array_in' END AS typinput
+  t.stem || 'in' AS typinput, t.stem || 'out' AS typoutput, t.stem || 'recv' AS typreceive, t.stem || 'send' AS typsend
 FROM types t LEFT JOIN types e ON '_' || e.short_name = t.short_name LEFT JOIN types a ON a.short_name = '_' || t.short_name
 ORDER BY t.oid;
+
+-- Drivers know a type by the functions that read and write it.
+INSERT INTO pg_proc BY NAME
+SELECT 8000 + row_number() OVER (ORDER BY proname) AS oid, proname, 11 AS pronamespace, 10 AS proowner,
+  'f' AS prokind, 'i' AS provolatile, true AS proisstrict
+FROM (SELECT DISTINCT unnest([typinput, typoutput, typreceive, typsend]) AS proname FROM pg_type);
 
 INSERT INTO pg_tables BY NAME SELECT 'public' AS schemaname, relname AS tablename, 'muster' AS tableowner FROM pg_class;
 
@@ -128,8 +134,8 @@ SELECT database_name AS table_catalog, 'public' AS table_schema, table_name, nam
   'pg_catalog' AS udt_schema, short_name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM fields JOIN types ON types.oid = fields.type, session ORDER BY relation, number;
 
--- What regclass, regtype and regnamespace name, under each way to write it. It is a constant,
--- because DuckDB takes no subquery in the condition of an outer join.
+-- What regclass, regtype, regproc and regnamespace name, under each way to write it. It is a
+-- constant, because DuckDB takes no subquery in the condition of an outer join.
 SET VARIABLE objects = (
   SELECT map(list(kind || ' ' || written), list({'number': oid, 'shown': shown}))
   FROM (
@@ -137,12 +143,20 @@ SET VARIABLE objects = (
     FROM (
       SELECT 'regclass', oid, 'public.', relname, relname FROM pg_class
       UNION ALL SELECT 'regtype', oid, 'pg_catalog.', short_name, sql_name FROM types
+      UNION ALL SELECT 'regproc', oid, 'pg_catalog.', proname, proname FROM pg_proc
+      UNION ALL SELECT 'regproc', 0, '', '-', '-'
       UNION ALL SELECT 'regnamespace', oid, '', nspname, nspname FROM pg_namespace) t (kind, oid, prefix, name, shown)));
 
 CREATE MACRO find_object(kind, given) AS getvariable('objects')[kind || ' ' || lower(translate(given::TEXT, '"', ''))];
-CREATE MACRO number_of_object(kind, given) AS find_object(kind, given)['number'];
+CREATE MACRO number_of_object(given, kind) AS find_object(kind, given)['number'];
 CREATE MACRO name_of_object(given, kind) AS find_object(kind, given)['shown'];
-CREATE MACRO to_regclass(given) AS number_of_object('regclass', given);
-CREATE MACRO to_regtype(given) AS number_of_object('regtype', given);
-CREATE MACRO to_regnamespace(given) AS number_of_object('regnamespace', given);
+CREATE MACRO to_regclass(given) AS number_of_object(given, 'regclass');
+CREATE MACRO to_regtype(given) AS number_of_object(given, 'regtype');
+CREATE MACRO to_regnamespace(given) AS number_of_object(given, 'regnamespace');
 CREATE MACRO format_type(given, modifier) AS name_of_object(given, 'regtype');
+
+SET VARIABLE settings = (SELECT map(list(lower(name)), list(setting)) FROM pg_settings);
+CREATE MACRO find_setting(given) AS getvariable('settings')[lower(given::TEXT)];
+CREATE MACRO current_setting(given, may_be_missing := false) AS
+  CASE WHEN given IS NULL OR may_be_missing::BOOLEAN OR find_setting(given) IS NOT NULL THEN find_setting(given)
+    ELSE error('There is no setting ' || given::TEXT) END;
