@@ -275,6 +275,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Editing a blocklist of one entry with words froze all lists](short-list-with-words-could-not-be-edited.md)
 - [A tick that was made up read up to the present](past-tick-read-up-to-the-present.md)
 - [The shell went on with an earlier answer or list after a failed `\fetch` or `\attach`](shell-went-on-after-a-failed-fetch.md)
+- [The shell asked after a failed `\coverage`, and a failed script exited with 0](shell-asked-after-a-failed-coverage.md)
 - [Masking changed numbers and counts without its warning](masking-changed-computed-values-unwarned.md)
 - [Lines that were shipped to 0.2.0 were stored twice if they were read again after the upgrade](lines-shipped-before-the-upgrade-doubled.md)
 - [A backlog's unreadable records left their gap at the wrong time](backlogs-gap-was-dated-by-arrival.md)
@@ -723,7 +724,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A feed beside WebSockets could not be fetched](feed-was-asked-for-an-upgrade.md)
 - [An erasure on a full disk let the address back](erasure-on-a-full-disk-let-the-address-back.md)
 - [The missing sites could not be asked once one of them had left](departed-site-blocked-asking-the-missing.md)
-- [The catalogue's types lack their receiving functions](types-lack-their-receiving-functions.md)
+- [The catalogue's types lacked their receiving functions](types-lack-their-receiving-functions.md)
+- [Commands could not be told to trust a private CA](commands-could-not-trust-a-private-ca.md)
 - [Drivers' look-ups of types and keys failed in the catalogue](drivers-look-ups-failed-in-the-catalogue.md)
 - [`EXPLAIN` at a site without logs predicted a wait of minutes](site-without-logs-predicted-a-long-wait.md)
 - [On links that keep breaking, the last check can miss the deadline](last-check-misses-the-deadline.md)

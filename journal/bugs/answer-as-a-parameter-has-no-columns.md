@@ -1,6 +1,6 @@
 # An answer whose ID is a parameter has no columns to describe
 
-**Partly fixed.** Owed answer. An independent model tester of the clients found it, at 6c7137c4.
+**A limit.** Owed answer. An independent model tester of the clients found it, at 6c7137c4.
 
 **How it showed.** With asyncpg, every statement with `muster_answer($1)` failed.
 
@@ -15,10 +15,10 @@ The protocol gives the peer no ID at that time, and the driver decodes the rows 
 
 **Why that has no fix.** Two clients prepare `SELECT * FROM muster_answer($1)`, and wait for its description. One will name an answer with one `inet` column, and the other one with two `bigint` columns.
 Until it has replied, the peer has had the same bytes from both, and no description suits both. Reading ahead to the ID would help only a client that sends it without waiting, which asyncpg does not.
-The test used to send it so, and now waits as asyncpg does.
+The test used to send it so, and now waits as asyncpg does. A guess, such as the columns of the connection's last answer, was not built: a program would then work or fail by what its pooled connection had done before.
 
 **Test.** `PostgresServerTest.aParameterBesideAnUnknownAnswerHasItsType` and `aStatementIsDescribedAgainWithTheAnswerThatItWasGiven`, and asyncpg in `PostgresClientsIT`.
-`PostgresServerTest.theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry` is expected to fail.
+`PostgresServerTest.noRowOfAnUnknownAnswerIsSentUnderAWrongDescription` demands the safe outcome of the limit: `0A000`, no row, and nothing asked. It replaced a test that was expected to fail, and that no peer could pass.
 
 **Cost.** Each execution reads the answer once more to check its columns. This was not measured. A mistake in such a statement shows when it is run, and not when it is prepared.
 

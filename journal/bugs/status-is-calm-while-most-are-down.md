@@ -8,6 +8,6 @@
 
 **Fix.** A ready site reports `no_majority` while over half of its neighbours are silent. Those are chosen without regard to who is alive, so they are a fair sample at any size.
 
-**Test.** `HealthReportTest.aReadySiteThatReachesOneOfSevenOthersHasAProblem`.
+**Test.** `HealthReportTest.aReadySiteThatReachesOneOfSevenOthersHasAProblem`, and `WholeQuestionsIT.theHeaderAsksForALookWhileMostOfThePactIsSilent`, which freezes four of six peers and so reaches the count of silent neighbours.
 
 **Cost.** None.

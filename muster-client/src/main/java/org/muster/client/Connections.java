@@ -1,5 +1,6 @@
 package org.muster.client;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.Map;
@@ -13,9 +14,14 @@ public final class Connections {
 
   private Connections() {}
 
-  static HttpClient to(URI url) {
-    return BY_ENCRYPTION.computeIfAbsent(
-        "https".equalsIgnoreCase(url.getScheme()), Connections::open);
+  static synchronized HttpClient to(URI url) throws IOException {
+    boolean isEncrypted = "https".equalsIgnoreCase(url.getScheme());
+    HttpClient client = BY_ENCRYPTION.get(isEncrypted);
+    if (client == null) {
+      client = open(isEncrypted);
+      BY_ENCRYPTION.put(isEncrypted, client);
+    }
+    return client;
   }
 
   /** A JVM that exits waits 300 ms for their thread, unless this has been called. */
@@ -23,9 +29,11 @@ public final class Connections {
     BY_ENCRYPTION.values().forEach(HttpClient::shutdownNow);
   }
 
-  private static HttpClient open(boolean isEncrypted) {
+  private static HttpClient open(boolean isEncrypted) throws IOException {
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    if (!isEncrypted) {
+    if (isEncrypted) {
+      builder.sslContext(TrustedAuthorities.context());
+    } else {
       // Loading the default context and its certificates is a third of a short command's work.
       builder.sslContext(new SSLContext(null, null, "none") {}).sslParameters(new SSLParameters());
     }

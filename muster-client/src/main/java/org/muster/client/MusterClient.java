@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.base.Throwables;
 import com.google.common.net.UrlEscapers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -19,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.security.cert.CertPathBuilderException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -285,13 +287,19 @@ public final class MusterClient {
           "The peer at %s gave no reply in %d s. Try another.".formatted(url, patience.toSeconds()),
           silence);
     } catch (ExecutionException failure) {
-      throw new IOException(
-          failure.getCause() instanceof ConnectException
-              ? "No peer can be reached at " + url + ". Check that it runs, or try another."
-              : "The connection to " + url + " broke (" + failure.getCause() + ").",
-          failure);
+      throw new IOException(whyNoReply(failure), failure);
     } finally {
       response.cancel(true);
     }
+  }
+
+  private String whyNoReply(ExecutionException failure) {
+    if (failure.getCause() instanceof ConnectException) {
+      return "No peer can be reached at " + url + ". Check that it runs, or try another.";
+    } else if (Throwables.getRootCause(failure) instanceof CertPathBuilderException) {
+      return "The certificate of %s is not trusted. If a private CA has signed it, set %s to that CA's PEM file."
+          .formatted(url, TrustedAuthorities.VARIABLE);
+    }
+    return "The connection to " + url + " broke (" + failure.getCause() + ").";
   }
 }

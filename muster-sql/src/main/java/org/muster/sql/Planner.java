@@ -248,10 +248,8 @@ public final class Planner {
   }
 
   private static InvalidQueryException invalid(String sql, Rejection rejection) {
-    String before = rejection.textBefore(sql);
-    int line = (int) before.chars().filter(character -> character == '\n').count() + 1;
-    int column = before.codePointCount(before.lastIndexOf('\n') + 1, before.length()) + 1;
-    return new InvalidQueryException(String.valueOf(rejection.getMessage()), line, column);
+    return new InvalidQueryException(
+        String.valueOf(rejection.getMessage()), rejection.textBefore(sql));
   }
 
   /** Every peer will check a plan too, but could tell the analyst only that it is malformed. */

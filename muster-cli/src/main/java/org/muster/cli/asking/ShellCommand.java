@@ -20,8 +20,9 @@ public final class ShellCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Shell.run(
-        peer.client(), terms.question("").withTables(lists.read(spec.commandLine().getErr())));
-    return ExitCode.OK;
+    boolean succeeded =
+        Shell.run(
+            peer.client(), terms.question("").withTables(lists.read(spec.commandLine().getErr())));
+    return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

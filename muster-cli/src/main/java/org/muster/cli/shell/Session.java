@@ -41,6 +41,10 @@ final class Session {
       Pattern.compile(
           "(?im)^\\s*(?!select\\b)(\\w+\\s+){0,2}\"?muster\\.(local|site|kind|region)|\\A(local|only)\\b");
 
+  private static final Pattern SETS_COVERAGE =
+      Pattern.compile(
+          "(?im)^\\s*(?!select\\b)(\\w+\\s+){0,2}\"?muster\\.min_coverage|\\Acoverage\\b");
+
   /** What other shells' commands begin with. */
   private static final Pattern OTHER_BACKSLASH = Pattern.compile("^\\s*[/.:!|](?=\\w)");
 
@@ -53,6 +57,8 @@ final class Session {
   private @Nullable Answer last;
   private boolean withContext;
   private boolean isScopeInDoubt;
+  private boolean isCoverageInDoubt;
+  private boolean hasFailed;
 
   /** Whom questions go to when they are no longer local. */
   private Addressees inPact = new Addressees.All();
@@ -68,7 +74,11 @@ final class Session {
   void ask(String sql) throws IOException {
     if (isScopeInDoubt) {
       throw new IllegalArgumentException(
-          "Nothing was asked, since a change of scope has failed. Give \\local or \\only again.");
+          "Nothing was asked, since a change of scope has failed."
+              + " Give \\local for this site's own logs, or \\only for the pact.");
+    } else if (isCoverageInDoubt) {
+      throw new IllegalArgumentException(
+          "Nothing was asked, since a change of the minimum coverage has failed. Give \\coverage again.");
     }
     long start = System.nanoTime();
     // After a failure, \manifest must not show an earlier question's sites as if they were its own.
@@ -99,12 +109,24 @@ final class Session {
 
   /** Notes a statement or a command that has failed, or was dropped after one that did. */
   void noteNotDone(String typed) {
+    hasFailed = true;
     isScopeInDoubt |=
         SETS_SCOPE.matcher(typed).find()
-            || typed
-                .lines()
-                .map(line -> OTHER_BACKSLASH.matcher(line).replaceFirst("\\\\"))
-                .anyMatch(line -> Command.LOCAL.isMeantIn(line) || Command.ONLY.isMeantIn(line));
+            || means(typed, Command.LOCAL)
+            || means(typed, Command.ONLY);
+    isCoverageInDoubt |= SETS_COVERAGE.matcher(typed).find() || means(typed, Command.COVERAGE);
+  }
+
+  private static boolean means(String typed, Command command) {
+    return typed
+        .lines()
+        .map(line -> OTHER_BACKSLASH.matcher(line).replaceFirst("\\\\"))
+        .anyMatch(command::isMeantIn);
+  }
+
+  /** Whether anything that was typed has not been done. */
+  boolean hasFailed() {
+    return hasFailed;
   }
 
   void obey(Command command, String argument) throws IOException {
@@ -125,7 +147,11 @@ final class Session {
         out.println("Owners and countries are " + (withContext ? "shown." : "not shown."));
       }
       case LOCAL ->
-          address(terms.addressees() instanceof Addressees.Local ? inPact : new Addressees.Local());
+          // Whoever is in doubt about the scope cannot know which way a switch would turn.
+          address(
+              terms.addressees() instanceof Addressees.Local && !isScopeInDoubt
+                  ? inPact
+                  : new Addressees.Local());
       case ONLY -> address(argument.isEmpty() ? new Addressees.All() : sitesCalled(argument));
       case COVERAGE -> setCoverage(argument);
       case DEADLINE -> setDeadline(argument);
@@ -242,6 +268,7 @@ final class Session {
       }
       terms = terms.withMinCoverage(share);
     }
+    isCoverageInDoubt = false;
     out.println("The minimum coverage is " + terms.minCoverage() + ".");
   }
 

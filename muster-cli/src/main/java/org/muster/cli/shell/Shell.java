@@ -19,6 +19,7 @@ import org.muster.client.MusterClient;
 import org.muster.client.Profiles;
 import org.muster.client.Question;
 import org.muster.client.display.Errors;
+import org.muster.client.display.StatusLine;
 import org.muster.client.display.TextTable;
 
 /**
@@ -54,8 +55,9 @@ public final class Shell {
    * Reads and runs statements until the user leaves.
    *
    * @param terms its SQL is ignored
+   * @return false if they were a script's, and one of them failed
    */
-  public static void run(MusterClient client, Question terms) throws IOException {
+  public static boolean run(MusterClient client, Question terms) throws IOException {
     MusterClient.Status status = client.status();
     try (Terminal terminal =
         TerminalBuilder.builder()
@@ -70,11 +72,13 @@ public final class Shell {
               "This is %s, in a pact of %,d sites. Type \\? for help, or try:%n"
                   + "  SELECT src_ip, count(DISTINCT site) FROM flows GROUP BY 1 ORDER BY 2 DESC LIMIT 5;%n",
               status.site(), status.members());
-      new Shell(terminal, client, terms).converse(status.site() + "> ");
+      Shell shell = new Shell(terminal, client, terms);
+      shell.converse(status.site() + "> ");
       if (terminal.writer().checkError()) {
         throw new IOException(
             "The output is incomplete: its disk is full, or its reader has gone.");
       }
+      return !shell.session.hasFailed() || StatusLine.isTerminal();
     }
   }
 
@@ -103,6 +107,7 @@ public final class Shell {
       hasInputEnded = true;
       String line = Strings.nullToEmpty(end.getPartialLine()).strip();
       if (Command.find(line).isEmpty() && !TypedStatements.of(line).rest().isEmpty()) {
+        session.noteNotDone(line);
         throw new IllegalArgumentException(
             "The last statement has no semicolon, so its line was not asked.", end);
       }

@@ -142,6 +142,35 @@ class ShellIT {
   }
 
   @Test
+  void nothingIsAskedAfterACoverageThatFailedUntilItIsGivenAgain() throws Exception {
+    String question = "\\nSELECT concat(6 * 7, $$ found$$);";
+    for (String coverage :
+        List.of("\\\\coverage 95%%", "\\\\covrage 1", "SET muster.min_coverage = 1;")) {
+      assertThat(piped(coverage + "\\n\\\\only" + question, "").out())
+          .contains("Nothing was asked", "Give \\coverage again")
+          .doesNotContain("42 found");
+    }
+    assertThat(piped("\\\\coverage 2\\n\\\\coverage 1" + question, "").out()).contains("42 found");
+  }
+
+  @Test
+  void followingTheAdviceAfterAMistypedLocalNeverWidensTheScope() throws Exception {
+    assertThat(piped("\\\\local\\n\\\\lcoal\\nSELECT 1;\\n\\\\local\\n", "").out())
+        .contains("Give \\local for this site's own logs, or \\only for the pact")
+        .doesNotContain("Questions go to every site");
+  }
+
+  @Test
+  void aScriptFailsIfAnyOfItsStatementsDoes() throws Exception {
+    for (String mistake : List.of("SELECT bites FROM flows;", "\\\\fetch abab")) {
+      Launcher.Result script = piped(mistake + "\\nSELECT concat(6 * 7, $$ found$$);\\n", "");
+      assertThat(script.out()).contains("42 found");
+      assertThat(script.exit()).isOne();
+    }
+    assertThat(piped("SELECT 1;\\n\\\\q\\n", "").exit()).isZero();
+  }
+
+  @Test
   void everyPageOfALocalAnswerIsSaved() throws Exception {
     Path file = home.resolve("pages.json");
     String sql = "SELECT n FROM generate_series(1, 500) a (n), generate_series(1, 300) b (m);";

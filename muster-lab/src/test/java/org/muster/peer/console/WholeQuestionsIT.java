@@ -72,6 +72,19 @@ class WholeQuestionsIT {
   }
 
   @Test
+  void theHeaderAsksForALookWhileMostOfThePactIsSilent() throws IOException {
+    for (PactSite site : pact.sites().subList(2, 6)) {
+      site.process().pause();
+    }
+
+    browser.click("#health-button");
+
+    browser.see("#dialog", "About 67% of the members are silent");
+    assertThat(pact.site(0).client().get("/v1/health").toString()).contains("no_majority");
+    browser.see("#health-button", "to look at");
+  }
+
+  @Test
   void acceptingARefusalKeepsTheSitesTheTimeAndTheParameters() throws IOException {
     pact.site(2).process().pause();
     pact.site(3).process().pause();

@@ -242,6 +242,17 @@ class SiteRulesIT {
                   assertThat(Launcher.run(Map.of(), List.of("sh", "-c", status)).out())
                       .contains(site.site()));
       assertThatThrownBy(() -> site.client().status()).isInstanceOf(IOException.class);
+
+      Object[] members = {
+        "members", "--url", "https://localhost:" + site.url().getPort(), "--token", site.token()
+      };
+      assertThat(muster(Map.of(), members).err())
+          .contains("is not trusted", "SSL_CERT_FILE")
+          .doesNotContain("PKIX");
+      assertThat(muster(Map.of("SSL_CERT_FILE", certificate.toString()), members).out())
+          .contains(site.site());
+      assertThat(muster(Map.of("SSL_CERT_FILE", key.toString()), members).err())
+          .contains("SSL_CERT_FILE names " + key);
     }
   }
 

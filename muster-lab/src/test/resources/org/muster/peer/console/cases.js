@@ -77,6 +77,19 @@ check(
 const afterAnHour = { sql: `SELECT 1 FROM flows WHERE ${recent}`, as_of: "1970-01-01T01:00:00.000Z" };
 check("a pivot from a new answer", rangeToFollow(afterAnHour, 61 * MINUTE), { last: 15 * MINUTE });
 check("a pivot from an old answer", rangeToFollow(afterAnHour, 600 * MINUTE), { from: 45 * MINUTE, to: 60 * MINUTE });
+for (const [length, minutes] of [
+  ["'10 minutes'::interval", 10],
+  ["CAST('10 min' AS interval)", 10],
+  ["INTERVAL '10' MINUTE", 10],
+  ["INTERVAL '0.5 hours 10 mins'", 40],
+  ["INTERVAL '5 minutes' - '00:15:00'::interval", 20],
+  ["INTERVAL '10 minutes' * 2", undefined],
+  ["INTERVAL '10 minutes ago'", undefined],
+  ["INTERVAL '1 month 10 minutes'", undefined],
+]) {
+  const sql = `SELECT 1 FROM flows WHERE ts >= now() - ${length}`;
+  check(sql, rangeToFollow({ ...afterAnHour, sql }, 61 * MINUTE).last, minutes && minutes * MINUTE);
+}
 
 /** Makes an answer from columns such as `kind text`. */
 function answer(sql, columns, rows) {

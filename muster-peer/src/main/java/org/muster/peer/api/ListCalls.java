@@ -42,7 +42,7 @@ public final class ListCalls {
   /** Names a question's lists as its answer would. */
   private static void hash(Routes.Call call) throws HttpException, IOException {
     List<UsedList> lists =
-        QuestionReader.read(call).lists().stream()
+        QuestionReader.read(call).question().lists().stream()
             .map(list -> UsedList.of(list.reference()))
             .toList();
     call.exchange().reply(Replies.JSON.createObjectNode().putPOJO("lists", lists));

@@ -85,24 +85,25 @@ public final class QueryCalls {
           if (since(arrivedAt).compareTo(PROMPT.plus(allowed.dividedBy(2))) > 0) {
             throw unread();
           }
-          Question question = read(call);
+          QuestionReader.Read read = read(call);
+          Question question = read.question();
           if (expiry.cancel(false)) {
             // The time that a question waited, and took to read, counts against its deadline.
             Duration taken =
                 since(arrivedAt)
                     .minusMillis(question.isLocal() ? 0 : presumedWaitMillis.getAsLong());
-            ask(exchange, question.readAfter(taken));
+            ask(exchange, question.readAfter(taken), read.text());
           }
         });
   }
 
-  private static Question read(Call call) throws HttpException, IOException {
+  private static QuestionReader.Read read(Call call) throws HttpException, IOException {
     try {
-      Question question = QuestionReader.read(call);
-      if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
+      QuestionReader.Read read = QuestionReader.read(call);
+      if (read.question().isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
         throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
       }
-      return question;
+      return read;
     } catch (ClosedChannelException expired) {
       throw unread();
     }
@@ -119,11 +120,12 @@ public final class QueryCalls {
         "This peer could not read the question in time. Ask again soon, or ask another.");
   }
 
-  private void ask(Exchange exchange, Question question) {
+  private void ask(Exchange exchange, Question question, QuestionParameters.Bound text) {
     if (exchange.header("Accept").orElse("").contains("text/event-stream")) {
-      conclude(exchange, watch(exchange, question), json -> exchange.endEvents("answer", json));
+      conclude(
+          exchange, watch(exchange, question), text, json -> exchange.endEvents("answer", json));
     } else {
-      conclude(exchange, questions.ask(question), exchange::replyJson);
+      conclude(exchange, questions.ask(question), text, exchange::replyJson);
     }
   }
 
@@ -138,7 +140,10 @@ public final class QueryCalls {
   }
 
   private void conclude(
-      Exchange exchange, CompletableFuture<Verdict> verdict, Consumer<ByteString> sendAnswer) {
+      Exchange exchange,
+      CompletableFuture<Verdict> verdict,
+      QuestionParameters.Bound text,
+      Consumer<ByteString> sendAnswer) {
     exchange.whenAbandoned(() -> verdict.cancel(false));
     whenDone(
         exchange,
@@ -150,7 +155,8 @@ public final class QueryCalls {
                 whenDone(exchange, pages.first(answer), sendAnswer);
             case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
             case Verdict.Refused(Refusal refusal) -> exchange.reply(refused(refusal));
-            case Verdict.Invalid(InvalidQueryException problem) -> exchange.reply(invalid(problem));
+            case Verdict.Invalid(InvalidQueryException problem) ->
+                exchange.reply(invalid(text.asWritten(problem)));
             case Verdict.Unavailable(String message) ->
                 exchange.reply(new HttpException(503, "unavailable", message));
             case Verdict.Failed(String message) ->

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
+import org.muster.sql.InvalidQueryException;
 import org.muster.sql.syntax.Lexeme;
 
 /**
@@ -13,10 +15,38 @@ import org.muster.sql.syntax.Lexeme;
  * type. A number or a boolean keeps its own.
  */
 final class QuestionParameters {
+  /**
+   * A question's text with the values in place.
+   *
+   * @param written the text as it was given
+   * @param lengths those of the literals, in the order in which they stand
+   */
+  record Bound(String sql, String written, ImmutableIntArray lengths) {
+    /** Places a mistake in the text as it was given. One within a value is at its parameter. */
+    InvalidQueryException asWritten(InvalidQueryException mistake) {
+      if (mistake.line() == 0 || lengths.isEmpty()) {
+        return mistake;
+      }
+      int index = mistake.indexIn(sql);
+      int passed = 0;
+      for (Lexeme lexeme : Lexeme.split(written)) {
+        if (lexeme.kind() == Lexeme.Kind.PARAMETER && lexeme.start() < index) {
+          int end = lexeme.start() + lengths.get(passed++);
+          index = index < end ? lexeme.start() : lexeme.end() + index - end;
+        }
+      }
+      return mistake.after(written.substring(0, index));
+    }
+  }
+
   private QuestionParameters() {}
 
+  static Bound none(String sql) {
+    return new Bound(sql, sql, ImmutableIntArray.of());
+  }
+
   /** Throws {@link IllegalArgumentException}, with a sentence for the analyst. */
-  static String bind(String sql, JsonNode values) {
+  static Bound bind(String sql, JsonNode values) {
     checkArgument(
         values.isArray()
             && values
@@ -24,6 +54,7 @@ final class QuestionParameters {
                 .noneMatch(value -> value.isContainerNode() || value.isFloatingPointNumber()),
         "parameters must be an array of texts, whole numbers, booleans and nulls. Give a fraction as a text.");
     StringBuilder bound = new StringBuilder();
+    ImmutableIntArray.Builder lengths = ImmutableIntArray.builder();
     int highest = 0;
     for (Lexeme lexeme : Lexeme.split(sql)) {
       String text = sql.substring(lexeme.start(), lexeme.end());
@@ -32,6 +63,7 @@ final class QuestionParameters {
         checkArgument(values.has(number - 1), "There is no value for %s.", text);
         highest = Math.max(highest, number);
         text = literal(values.get(number - 1));
+        lengths.add(text.length());
       }
       checkArgument(
           bound.append(text).length() <= QuestionReader.MAX_QUESTION_BYTES,
@@ -42,7 +74,7 @@ final class QuestionParameters {
         "The question has %s parameters, but %s values are given.",
         highest,
         values.size());
-    return bound.toString();
+    return new Bound(bound.toString(), sql, lengths.build());
   }
 
   /** The spaces keep it from joining a neighbouring string or word. */

@@ -69,11 +69,19 @@ public final class QuestionReader {
     this.body = body;
   }
 
-  static Question read(Routes.Call call) throws HttpException, IOException {
-    return call.exchange().readJson(body -> read(call.caller().name(), body));
+  /** A question, and the text from which its SQL was made. */
+  record Read(Question question, QuestionParameters.Bound text) {}
+
+  static Read read(Routes.Call call) throws HttpException, IOException {
+    return call.exchange().readJson(body -> readWithText(call.caller().name(), body));
   }
 
   public static Question read(String analyst, InputStream input) throws HttpException, IOException {
+    return readWithText(analyst, input).question();
+  }
+
+  private static Read readWithText(String analyst, InputStream input)
+      throws HttpException, IOException {
     byte[] bytes = input.readAllBytes();
     try (JsonParser parser = Replies.JSON.createParser(bytes)) {
       checkSize(bytes);
@@ -96,13 +104,13 @@ public final class QuestionReader {
       if (isObject && parser.nextToken() != null) {
         throw invalid("The body must be one JSON object, with nothing after it.");
       }
-      Question question =
+      Read read =
           new QuestionReader(fields, lists.stream().map(ListReader.Given::list).toList())
               .question(analyst);
       for (ListReader.Given given : lists) {
-        checkMayShow(given, question);
+        checkMayShow(given, read.question());
       }
-      return question;
+      return read;
     } catch (JacksonException malformed) {
       throw invalid("The body is not JSON: " + malformed.getOriginalMessage());
     } catch (IllegalArgumentException unusable) {
@@ -164,7 +172,7 @@ public final class QuestionReader {
         "A question may have 1,048,576 bytes at most, apart from its tables. Attach a long list as a table.");
   }
 
-  private Question question(String analyst) throws HttpException {
+  private Read question(String analyst) throws HttpException {
     if (!body.path("sql").isTextual()) {
       throw invalid("The body must be a JSON object with the question's text in \"sql\".");
     }
@@ -192,17 +200,19 @@ public final class QuestionReader {
     }
     terms.setAllChecked(body.hasNonNull("checks"));
     String sql = body.path("sql").asText();
+    QuestionParameters.Bound text =
+        body.hasNonNull("parameters")
+            ? QuestionParameters.bind(sql, body.path("parameters"))
+            : QuestionParameters.none(sql);
     Question question =
         new Question(
             analyst,
-            body.hasNonNull("parameters")
-                ? QuestionParameters.bind(sql, body.path("parameters"))
-                : sql,
+            text.sql(),
             asOfMillis(),
             audience().address(terms.build()),
             lists,
             isOn("local"));
-    return isOn("until_as_of") ? question.untilAsOf() : question;
+    return new Read(isOn("until_as_of") ? question.untilAsOf() : question, text);
   }
 
   private Audience audience() throws HttpException {

@@ -320,7 +320,7 @@ record HealthReport(
       problems.add(
           new Problem(
               Kind.SOURCE_FAILING,
-              "Logs are not coming in properly from "
+              "These sources are not coming in properly: "
                   + String.join("; ", storage.failingSources())
                   + "."));
     }

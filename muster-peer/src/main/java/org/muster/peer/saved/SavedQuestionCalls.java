@@ -38,7 +38,8 @@ public final class SavedQuestionCalls {
 
   private record Request(
       @Nullable String description,
-      @JsonDeserialize(using = QuestionBodyReader.class) @Nullable ObjectNode question) {}
+      @JsonDeserialize(using = QuestionBodyReader.class) @Nullable ObjectNode question,
+      boolean toWatch) {}
 
   /** What asks saved questions at an interval, and must be deleted together with them. */
   public interface Dependants {
@@ -109,6 +110,8 @@ public final class SavedQuestionCalls {
     Question asked = entry.askedBy(analyst);
     if (dependants.asks(call.name())) {
       dependants.checkReplacement(entry, call.caller());
+    }
+    if (dependants.asks(call.name()) || request.toWatch()) {
       entry.checkCanStand();
       checkSql(asked);
     }
@@ -124,7 +127,7 @@ public final class SavedQuestionCalls {
       var _ = deadline.call(() -> new Planner().plainPlan(question.sql(), lists, Instant.now()));
     } catch (InvalidQueryException | CancellationException unplanned) {
       throw HttpException.badRequest(
-          "A standing question has this name, and could not ask this: " + unplanned.getMessage());
+          "A standing question of this name could not ask this: " + unplanned.getMessage());
     }
   }
 

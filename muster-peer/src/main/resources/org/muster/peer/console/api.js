@@ -1,9 +1,13 @@
 // Calls to the peer that served this page.
 
+import { emit } from "./dom.js";
 import { forgetAll } from "./kept.js";
 
 /** A frozen peer accepts calls and never replies. This leaves time for a saved question's lists on a slow link. */
 const PATIENCE_MILLIS = 45_000;
+
+/** The peer's own sentence is for programs, which send the token themselves. */
+export const TOKEN_REFUSED = "This token has been revoked, or has expired";
 
 /** An error that the peer has replied with. `details` is the error object of its reply. */
 class PeerError extends Error {
@@ -61,8 +65,11 @@ export async function call(path, options = {}) {
     if (error.name === "AbortError") throw error;
     throw new Error(`The peer ${error.name === "TimeoutError" ? "has not replied in time" : "cannot be reached"}.`);
   });
-  if (!response.ok) throw new PeerError((await response.json()).error);
-  return response;
+  if (response.ok) return response;
+  const { error } = await response.json();
+  if (error.code !== "unauthorized") throw new PeerError(error);
+  emit("unauthorized");
+  throw new PeerError({ ...error, message: TOKEN_REFUSED });
 }
 
 export const get = async (path, signal = AbortSignal.timeout(PATIENCE_MILLIS)) =>

@@ -32,6 +32,7 @@ export const select = (choices, properties) =>
  * - `new-question`, with SQL: the analyst begins afresh, under the default terms.
  * - `edited`: the form's question has changed.
  * - `library`, perhaps with the name of a tab to show: the history, or a saved or standing question, has changed.
+ * - `unauthorized`: the peer has refused this tab's token.
  * - `silence`: the peer has not replied in time.
  * - `appearance`: the theme or the time zone has changed.
  */

@@ -1,6 +1,6 @@
 // This site's own state: a word in the header, and the details on request.
 
-import { get } from "./api.js";
+import { get, TOKEN_REFUSED } from "./api.js";
 import { table } from "./answer/table.js";
 import { byId, element, on, paragraph } from "./dom.js";
 import { count, plural, roughly, someOf } from "./format.js";
@@ -28,8 +28,8 @@ async function examine() {
     return { summary: `${status.site} is ${state}, one of ${count(status.members)} members; ${logs}`, problems };
   } catch (error) {
     const isRevoked = error.details?.code === "unauthorized";
-    const summary = isRevoked ? "This token has been revoked, or has expired" : "This peer cannot be reached";
-    return { summary, problems: [isRevoked ? "Sign out, and sign in with another." : error.message] };
+    const summary = isRevoked ? TOKEN_REFUSED : "This peer cannot be reached";
+    return { summary, problems: [isRevoked ? "Sign in with another." : error.message] };
   }
 }
 

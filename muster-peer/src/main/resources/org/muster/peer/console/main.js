@@ -7,8 +7,8 @@
 // What follows the `#` of a link, such as a token or an answer's ID, stays in the browser: no server sees it.
 
 import { drawMap, learnMembers } from "./answer/map.js";
-import { answerId, get, token } from "./api.js";
-import { byId, element, emit } from "./dom.js";
+import { answerId, get, token, TOKEN_REFUSED } from "./api.js";
+import { byId, element, emit, on } from "./dom.js";
 import { LOCAL_ZONE, zone } from "./format.js";
 import { watchHealth } from "./health.js";
 import { announceSignOut, beginSession, followSignOuts, forgetAll } from "./kept.js";
@@ -43,6 +43,7 @@ async function enter() {
   if (!byId("work").hidden) return;
   byId("sign-in").hidden = true;
   ["work", "health-button", "open", "sign-out"].forEach((id) => (byId(id).hidden = false));
+  on("unauthorized", offerSignIn);
   startForm(firstRecipe());
   startAsking();
   startTimePicker();
@@ -54,6 +55,15 @@ async function enter() {
   watchHealth();
   drawMap();
   followLocation();
+}
+
+/** The work stays in view, so that a draft can be copied before another token erases it. */
+function offerSignIn() {
+  if (!byId("sign-in").hidden) return;
+  byId("sign-in-error").textContent = `${TOKEN_REFUSED}. Signing in with another empties this tab.`;
+  byId("token").value = "";
+  byId("sign-in").hidden = false;
+  byId("sign-in").scrollIntoView({ block: "nearest" });
 }
 
 /** @param {Error & {details?: {code: string}}} error */
@@ -88,7 +98,8 @@ byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   // Quotes and spaces come along when a token is pasted from a message.
   token.set(byId("token").value.replace(/[^!-~]|["']/g, ""), byId("remember").checked);
-  enter();
+  if (byId("work").hidden) enter();
+  else leave();
 };
 
 /** Loading the page afresh erases the work, even what a call that was under way has kept meanwhile. */

@@ -8,12 +8,16 @@ import { field, live } from "./widgets.js";
 /**
  * @typedef {{site: string, budgets?: Record<string, {left: number, per_hour: number}>}} SiteBudgets
  * @typedef {{id: string, names: string[], kinds: string[], regions: string[], times: number, until: string}} Grant
+ * @typedef {{columns: object[], rows: unknown[][],
+ *   manifest: {covered: {held_records?: number, gaps?: {from: string}[]}[]}}} Recent
  * @typedef {{at: string, asked: {site: string, analyst: string, sql: string}, outcome: string, reason?: string,
  *   release?: {rows: number, bytes: number, columns?: string[]}, recipients?: string[]}} AuditEntry
  */
 
 const MOST_AUDIT_ENTRIES = 500;
-const SOURCES_EVERY_MILLIS = 15_000;
+const PATIENCE_MILLIS = 5000;
+const LAST_HOUR_EVERY_MILLIS = 15_000;
+const LAST_HOUR_PATIENCE_MILLIS = 25_000;
 const RULES = ["disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses", "widespread_bytes"];
 
 export async function budgets() {
@@ -40,8 +44,10 @@ const RECENT_RECORDS = ["flows", "firewall"]
 /** @param {{from: string}} gap one whose start is unknown begins before any record */
 const withoutFalseStart = (gap) => (Date.parse(gap.from) > 0 ? gap : { ...gap, from: "unknown" });
 
-async function lastHour() {
-  const recent = await ask({ sql: RECENT_RECORDS, local: true });
+/** @param {Recent | Error} recent */
+function lastHour(recent) {
+  if (recent instanceof Error)
+    return [paragraph("notice", `The last hour's records and gaps are not shown. ${recent.message}`)];
   const { held_records = 0, gaps = [] } = recent.manifest.covered[0];
   const lacking = gaps.length ? "The last hour has these gaps, some perhaps joined." : "The last hour has no gap.";
   return [
@@ -51,22 +57,39 @@ async function lastHour() {
   ];
 }
 
-export const sources = async () => [await live(stateOfSources, SOURCES_EVERY_MILLIS)];
+/** The peer's counts cost nothing, and show that it lives. The last hour takes a question, so it is asked less often. */
+export async function sources() {
+  const askAboutLastHour = () =>
+    ask({ sql: RECENT_RECORDS, local: true }, AbortSignal.timeout(LAST_HOUR_PATIENCE_MILLIS)).catch((error) => error);
+  let recent = await askAboutLastHour();
+  let dueAt = performance.now() + LAST_HOUR_EVERY_MILLIS;
+  async function renewLastHour() {
+    dueAt = Infinity;
+    recent = await askAboutLastHour();
+    dueAt = performance.now() + LAST_HOUR_EVERY_MILLIS;
+  }
+  async function content() {
+    const counts = await countsOfSources();
+    if (performance.now() > dueAt) renewLastHour();
+    return [...lastHour(recent), ...counts];
+  }
+  return [await live(content)];
+}
 
-async function stateOfSources() {
-  const [all, recent] = await Promise.all([
-    get("/v1/sources"),
-    lastHour().catch((error) => [paragraph("notice", `The last hour's records and gaps are not shown. ${error.message}`)]),
-  ]);
-  const totals = all.sources.map((/** @type {{malformed: Record<string, number>}} */ source) => ({
+async function countsOfSources() {
+  const signal = AbortSignal.timeout(PATIENCE_MILLIS);
+  const [all, named] = await Promise.all([get("/v1/sources", signal), get("/v1/named-lists", signal)]);
+  // A named list is replaced whole, so the peer counts none of its rows as stored.
+  const rowsOfList = new Map(named.named_lists.map(({ name, rows }) => [`list ${name}`, rows]));
+  const totals = all.sources.map((/** @type {{name: string, stored: number, malformed: object}} */ source) => ({
     ...source,
+    stored: rowsOfList.get(source.name) ?? source.stored,
     malformed: Object.values(source.malformed).reduce((sum, lines) => sum + lines, 0),
   }));
   const exporters = all.sources.flatMap((/** @type {{name: string, exporters?: object[]}} */ { name, exporters }) =>
     (exporters ?? []).map((exporter) => ({ name, ...exporter })),
   );
   return [
-    ...recent,
     listing(totals, "name stored skipped malformed trouble latest_problems"),
     listing(exporters, "name address records_in_last_minute seconds_since_last_record lost_records lost_datagrams"),
   ];

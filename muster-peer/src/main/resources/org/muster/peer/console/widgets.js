@@ -18,20 +18,21 @@ export function showDialog(heading, ...content) {
  *
  * @param {() => Promise<(Node | string)[]>} content
  */
-export async function live(content, everyMillis = RENEWAL_MILLIS) {
+export async function live(content) {
   const node = element("div", {}, ...(await content()));
   let text = node.textContent;
   async function renew() {
     if (!node.isConnected || !byId("dialog").open) return;
-    const fresh = element("div", {}, ...(await content().catch((error) => [paragraph("problem", error.message)])));
+    const failure = paragraph("problem");
+    const fresh = element("div", {}, ...(await content().catch((error) => (failure.append(error.message), [failure]))));
     const isFiltered = [...node.querySelectorAll("input")].some((input) => input.value || input.matches(":focus"));
-    if (fresh.textContent !== text && !isFiltered) {
+    if (fresh.textContent !== text && (!isFiltered || failure.parentNode)) {
       text = fresh.textContent;
       node.replaceChildren(...fresh.childNodes);
     }
-    setTimeout(renew, everyMillis);
+    setTimeout(renew, RENEWAL_MILLIS);
   }
-  setTimeout(renew, everyMillis);
+  setTimeout(renew, RENEWAL_MILLIS);
   return node;
 }
 

@@ -2,9 +2,15 @@ package org.muster.peer.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.Planner;
 
 class QuestionParametersTest {
   @Test
@@ -21,7 +27,26 @@ class QuestionParametersTest {
         .withMessageContaining("half of a character");
   }
 
+  /** The mark stands before the mistake. One value has a line break and a long character. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ^nothing, $1, $2 FROM flows",
+        "SELECT $1, $2, $1, ^nothing FROM flows",
+        "SELECT $1,\n  $2 + ^nothing FROM flows",
+        "SELECT $2 FROM flows WHERE site = '$1'\n  OR src_ip = ^$1"
+      })
+  void aMistakeIsPlacedInTheTextAsItWasWritten(String marked) throws IOException {
+    var bound =
+        QuestionParameters.bind(marked.replace("^", ""), Replies.JSON.readTree("[\"a\\n😀\", 7]"));
+    InvalidQueryException mistake =
+        catchThrowableOfType(
+            InvalidQueryException.class, () -> new Planner().plan(bound.sql(), Instant.EPOCH));
+
+    assertThat(bound.asWritten(mistake).indexIn(bound.written())).isEqualTo(marked.indexOf('^'));
+  }
+
   private static String bind(String sql, String values) throws IOException {
-    return QuestionParameters.bind(sql, Replies.JSON.readTree(values));
+    return QuestionParameters.bind(sql, Replies.JSON.readTree(values)).sql();
   }
 }

@@ -1343,7 +1343,8 @@ class PostgresServerTest {
     }
     assertThat(file.toByteArray())
         .asHexString()
-        .isEqualTo("5047434F50590AFF0D0A000000000000000000" + "00020000000400000010FFFFFFFF" + "FFFF");
+        .isEqualTo(
+            "5047434F50590AFF0D0A000000000000000000" + "00020000000400000010FFFFFFFF" + "FFFF");
   }
 
   @Test

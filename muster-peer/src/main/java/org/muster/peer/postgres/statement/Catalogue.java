@@ -198,7 +198,8 @@ final class Catalogue {
             .filter(
                 index -> statement.token(index).depth() == 0 && !isOuterJoined(statement, index))
             .mapToObj(statement::value)
-            .anyMatch(name -> ALWAYS_EMPTY.contains(name) || (name.equals("pg_proc") && !isAboutTypes));
+            .anyMatch(
+                name -> ALWAYS_EMPTY.contains(name) || (name.equals("pg_proc") && !isAboutTypes));
   }
 
   private static boolean isOuterJoined(SqlText statement, int table) {

@@ -120,7 +120,14 @@ final class CatalogueContents {
   private static String types() {
     StringJoiner rows = new StringJoiner(", ");
     for (ValueType type : ValueType.values()) {
-      rows.add(row(type.oid(), type.shortName(), type.sqlName(), type.length(), category(type), stem(type)));
+      rows.add(
+          row(
+              type.oid(),
+              type.shortName(),
+              type.sqlName(),
+              type.length(),
+              category(type),
+              stem(type)));
     }
     return rows.toString();
   }

@@ -131,7 +131,10 @@ final class CatalogueDatabase {
 
   private Reply typeParameters(SqlText statement) {
     return new Reply(
-        List.of(), List.of(), CatalogueParameters.typesByUse(statement, this::typeOfParameter), null);
+        List.of(),
+        List.of(),
+        CatalogueParameters.typesByUse(statement, this::typeOfParameter),
+        null);
   }
 
   private Optional<ValueType> typeOfParameter(String sql) {
@@ -205,7 +208,8 @@ final class CatalogueDatabase {
   private static List<ResultColumn> fieldsOf(ResultSetMetaData columns) throws SQLException {
     List<ResultColumn> fields = new ArrayList<>();
     for (int column = 1; column <= columns.getColumnCount(); column++) {
-      // PostgreSQL names a column after its function, without the arguments, and never after a value.
+      // PostgreSQL names a column after its function, without the arguments, and never after a
+      // value.
       String name =
           columns
               .getColumnLabel(column)
@@ -217,19 +221,19 @@ final class CatalogueDatabase {
   }
 
   private static ValueType typeCalled(String name) {
-    return           switch (name) {
-            case "BOOLEAN" -> ValueType.BOOLEAN;
-            case "SMALLINT", "INTEGER" -> ValueType.INTEGER;
-            case "BIGINT" -> ValueType.BIGINT;
-            case "HUGEINT" -> ValueType.NUMERIC;
-            case "DOUBLE" -> ValueType.DOUBLE;
-            case "TIMESTAMP" -> ValueType.INSTANT;
-            case "VARCHAR[]" -> ValueType.TEXT_ARRAY;
-            // asyncpg would look up any other array type, with the very query that gave this one.
-            case "INTEGER[]" -> ValueType.OID_ARRAY;
-            case "BIGINT[]" -> ValueType.BIGINT_ARRAY;
-            default -> ValueType.TEXT;
-          };
+    return switch (name) {
+      case "BOOLEAN" -> ValueType.BOOLEAN;
+      case "SMALLINT", "INTEGER" -> ValueType.INTEGER;
+      case "BIGINT" -> ValueType.BIGINT;
+      case "HUGEINT" -> ValueType.NUMERIC;
+      case "DOUBLE" -> ValueType.DOUBLE;
+      case "TIMESTAMP" -> ValueType.INSTANT;
+      case "VARCHAR[]" -> ValueType.TEXT_ARRAY;
+      // asyncpg would look up any other array type, with the very query that gave this one.
+      case "INTEGER[]" -> ValueType.OID_ARRAY;
+      case "BIGINT[]" -> ValueType.BIGINT_ARRAY;
+      default -> ValueType.TEXT;
+    };
   }
 
   private static @Nullable String text(ResultSet results, int column, ValueType type)

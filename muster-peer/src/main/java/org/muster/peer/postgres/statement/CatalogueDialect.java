@@ -118,7 +118,9 @@ final class CatalogueDialect {
             || (statement.isName(index - 1)
                 && !statement.has(index - 2, ":")
                 && !statement.has(index - 1, "null"));
-    return followsOperand && isObjectCast(statement, index) ? new Replacement(3, nameCall(index + 2)) : null;
+    return followsOperand && isObjectCast(statement, index)
+        ? new Replacement(3, nameCall(index + 2))
+        : null;
   }
 
   private @Nullable Replacement literalAt(int index) throws SqlError {

@@ -91,7 +91,9 @@ public final class Parameters {
   public static SqlText withNulls(SqlText statement, List<Integer> types, Interpreter interpreter)
       throws SqlError {
     SqlText described =
-        Catalogue.covers(statement) ? CatalogueParameters.withStandIns(statement, types) : statement;
+        Catalogue.covers(statement)
+            ? CatalogueParameters.withStandIns(statement, types)
+            : statement;
     return new ParameterTyping(described, types, Collections.nCopies(types.size(), null))
         .bind(interpreter, List.of());
   }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Writes the server's messages. Nothing is sure to leave before {@link #flush}. */
 public final class Outgoing {
   /** A signature, no flags and no extension. */
-  private static final byte[] COPY_HEADER = "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(ISO_8859_1);
+  private static final byte[] COPY_HEADER =
+      "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(ISO_8859_1);
 
   /** The messages that say nothing but their type. */
   public enum Signal {

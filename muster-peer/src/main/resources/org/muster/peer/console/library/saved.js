@@ -30,15 +30,20 @@ export function startSaving() {
 
 const allSaved = async () => (await get("/v1/saved-questions")).saved_questions;
 
-/** Returns the fields that name the question, and a function that saves it and returns the name. */
-export function savingFields(question) {
+/**
+ * Returns the fields that name the question, and a function that saves it and returns the name.
+ *
+ * @param {import("../question/form.js").Question} question
+ * @param {boolean} isForWatch a watch that is edited keeps its name, and must not be a draft
+ */
+export function savingFields(question, isForWatch = false) {
   const { origin } = question;
   const name = element("input", {
     id: "saved-name",
     required: true,
     maxLength: 80,
     autofocus: true,
-    value: origin?.sql === question.sql ? origin.name : "",
+    value: origin && (isForWatch || origin.sql === question.sql) ? origin.name : "",
   });
   const description = element("input", { id: "saved-description" });
   const replacing = paragraph("notice");
@@ -72,7 +77,7 @@ export function savingFields(question) {
       // A list that the analyst has not attached goes to no site that it was not saved for.
       const takesOverAList = Object.keys(listsNamedIn(question.sql, lists)).some((list) => !question.lists?.[list]);
       const body = bodyOf(takesOverAList ? confinedTo(whole, earlier.question) : whole);
-      const saved = await send("PUT", path, { description: description.value, question: body });
+      const saved = await send("PUT", path, { description: description.value, question: body, to_watch: isForWatch });
       markSaved({ name: saved.name, sql: question.sql });
       return saved.name;
     },

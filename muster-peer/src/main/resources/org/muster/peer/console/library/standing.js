@@ -25,7 +25,7 @@ export function startWatching() {
 }
 
 function openForm(question) {
-  const { name, fields, save } = savingFields(question);
+  const { name, fields, save } = savingFields(question, true);
   const durations = (lengths, id) =>
     select(
       lengths.map((millis) => [millis, duration(millis)]),

@@ -12,7 +12,7 @@ import { confinedTo, currentAddressees, showFields, sitesAddressed, suggestAddre
 import { editor } from "./editor.js";
 import { bodyOf, fillForm, readForm } from "./form.js";
 import { attachedLists, keepLists, listsNamedIn, listsReadBy, namedLists } from "./lists.js";
-import { countParameters, withParameters } from "./parameters.js";
+import { withParameters } from "./parameters.js";
 import { addsUpOverSites } from "./reach.js";
 
 /** @typedef {import("./form.js").Question} Question */
@@ -63,6 +63,7 @@ export function startAsking() {
     if (key === "Escape" && !defaultPrevented) cancel();
   };
   window.onpopstate = followLocation;
+  document.onclick = reopen;
   on("edited", keepDraft);
   on("reword", (sql) => fillForm({ ...readForm(), sql }));
   on("follow-up", (changes) => followUp({ ...shown.question, origin: undefined, ...changes }, sameInstant()));
@@ -81,6 +82,20 @@ export function startAsking() {
     fillForm({ sql, ...currentAddressees() });
     editor.focus();
   });
+}
+
+/**
+ * The browser stays in the present entry for a link to the present address, and that entry has the edits.
+ *
+ * @param {MouseEvent} event
+ */
+function reopen(event) {
+  const { answered, opened } = entry();
+  const isEdited = editor.text() !== (answered ?? opened)?.sql;
+  if (event.ctrlKey || event.metaKey || event.target.closest("a")?.href !== location.href || !isEdited) return;
+  event.preventDefault();
+  history.pushState(null, "", location.href);
+  followLocation();
 }
 
 const keepDraft = () => void (isOpening || amendEntry({ draft: readForm() }));
@@ -316,9 +331,7 @@ function showFailure(error, question, once) {
     showVerdict("failed", "Too expensive: the pact was not asked", paragraph("", error.message), estimates);
   } else {
     showVerdict("failed", "No answer", paragraph("", messageOf(error)));
-    // The peer counts columns with the parameters' values in place.
-    const line = question.sql.split("\n")[error.details?.line - 1];
-    if (line !== undefined && !countParameters(line.slice(0, error.details.column))) editor.pointAt(error.details);
+    if (error.details?.line) editor.pointAt(error.details);
   }
 }
 

@@ -12,7 +12,9 @@ export const LOGS = ["flows", "firewall"];
 const TOKEN = /--.*|\/\*[^]*?\*\/|\$\$[^]*?\$\$|'(?:[^']|'')*'|"[^"]*"|\w+|[<>=!]+|::|\S/g;
 const END_OF_WHERE = /^(select|group|having|window|order|limit|offset|fetch|union|intersect|except|;)$/;
 const LITERAL = /^(?:timestamp(?:tz)? )?'(\d{4}-\d\d-\d\d)(?:[ t]([\d:.]+)(z|[-+]\d\d:\d\d)?)?'(?: :: timestamp(?:tz)?)?$/;
-const RELATIVE = /^(?:now \( \)|current_timestamp)(?: - interval '(\d+)'? ?([a-z]+?)s?'?)?$/;
+const RELATIVE = /^(?:now \( \)|current_timestamp)((?: - .*)?)$/;
+const INTERVAL = /^(?:interval '([^']*)'(?: ([a-z]+))?|'([^']*)' :: interval|cast \( '([^']*)' as interval \))$/;
+const AMOUNT = /(\d+(?:\.\d+)?) *([a-z]+)|(\d+):(\d\d)(?::(\d\d))?|\S/g;
 const TRUNCATED = /^date_trunc \( '(second|minute|hour|day)' , ([^,]*) \)$/;
 const ACROSS_ROWS = /^(having|over|limit|offset|fetch|union|intersect|except)$/;
 
@@ -118,8 +120,23 @@ function spanOfScan([log, ...rest], now) {
 function instant(text, now) {
   const [, whole, inner] = text.match(TRUNCATED) ?? [];
   if (whole) return Math.floor(instant(inner, now) / LENGTHS[whole]) * LENGTHS[whole];
-  const [isRelative, amount, unit] = text.match(RELATIVE) ?? [];
-  if (isRelative) return amount ? now - Number(amount) * LENGTHS[unit] : now;
+  const [isRelative, less] = text.match(RELATIVE) ?? [];
+  if (isRelative) return less.split(" - ").slice(1).reduce((time, interval) => time - lengthOf(interval), now);
   const [, day, clock = "00:00", offset = "z"] = text.match(LITERAL) ?? [];
   return day ? Date.parse(`${day}T${clock}${offset}`.toUpperCase()) : NaN;
+}
+
+/**
+ * Returns NaN if the text is no plain interval.
+ *
+ * @param {string} text
+ */
+function lengthOf(text) {
+  const written = text.match(INTERVAL)?.slice(1).join(" ");
+  const lengths = [...(written ?? "?").matchAll(AMOUNT)].map(([, amount, unit, hours, minutes, seconds = "0"]) =>
+    unit
+      ? Number(amount) * LENGTHS[unit.replace(/s$/, "")]
+      : Number(hours) * HOUR + Number(minutes) * MINUTE + Number(seconds) * SECOND,
+  );
+  return lengths.reduce((sum, length) => sum + length, 0);
 }

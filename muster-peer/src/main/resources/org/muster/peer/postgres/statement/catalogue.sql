@@ -32,7 +32,7 @@ CREATE MACRO current_user() AS (SELECT user_name FROM session);
 CREATE MACRO session_user() AS (SELECT user_name FROM session);
 CREATE MACRO current_schema() AS 'public';
 CREATE MACRO current_schemas(implicit) AS CASE WHEN implicit THEN ['pg_catalog', 'public'] ELSE ['public'] END;
-CREATE MACRO quote_ident(identifier) AS identifier;
+CREATE MACRO quote_ident(identifier) AS identifier::TEXT;
 CREATE MACRO parse_ident(identifier) AS string_split(replace(identifier, '"', ''), '.');
 CREATE MACRO array_lower(elements, dimension) AS CASE WHEN len(elements) > 0 THEN 1 END;
 CREATE MACRO array_upper(elements, dimension) AS nullif(len(elements), 0);
@@ -148,15 +148,15 @@ SET VARIABLE objects = (
       UNION ALL SELECT 'regnamespace', oid, '', nspname, nspname FROM pg_namespace) t (kind, oid, prefix, name, shown)));
 
 CREATE MACRO find_object(kind, given) AS getvariable('objects')[kind || ' ' || lower(translate(given::TEXT, '"', ''))];
-CREATE MACRO number_of_object(given, kind) AS find_object(kind, given)['number'];
-CREATE MACRO name_of_object(given, kind) AS find_object(kind, given)['shown'];
+CREATE MACRO number_of_object(given, kind) AS find_object(kind, given)['number']::INTEGER;
+CREATE MACRO name_of_object(given, kind) AS find_object(kind, given)['shown']::TEXT;
 CREATE MACRO to_regclass(given) AS number_of_object(given, 'regclass');
 CREATE MACRO to_regtype(given) AS number_of_object(given, 'regtype');
 CREATE MACRO to_regnamespace(given) AS number_of_object(given, 'regnamespace');
 CREATE MACRO format_type(given, modifier) AS name_of_object(given, 'regtype');
 
 SET VARIABLE settings = (SELECT map(list(lower(name)), list(setting)) FROM pg_settings);
-CREATE MACRO find_setting(given) AS getvariable('settings')[lower(given::TEXT)];
+CREATE MACRO find_setting(given) AS getvariable('settings')[lower(given::TEXT)]::TEXT;
 CREATE MACRO current_setting(given, may_be_missing := false) AS
   CASE WHEN given IS NULL OR may_be_missing::BOOLEAN OR find_setting(given) IS NOT NULL THEN find_setting(given)
     ELSE error('There is no setting ' || given::TEXT) END;
