@@ -1,6 +1,7 @@
 package org.muster.peer.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -44,6 +45,11 @@ class PlainWordsIT {
       browser.see("#dialog [role=alert]", reason);
       assertThat(call("GET", "saved-questions", "") + call("GET", "standing-questions", ""))
           .doesNotContain("hopeless");
+
+      call("PUT", "saved-questions/draft", "{'question': {'sql': '%s'}}".formatted(sql));
+      assertThatThrownBy(() -> call("PUT", "standing-questions/draft", "{'every_ms': 60000}"))
+          .hasMessageContaining(reason);
+      assertThat(call("GET", "standing-questions", "")).doesNotContain("draft");
     } finally {
       call("DELETE", "named-lists/secret", "");
     }

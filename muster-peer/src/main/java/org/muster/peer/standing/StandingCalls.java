@@ -95,12 +95,15 @@ public final class StandingCalls {
     SavedQuestion entry = saved.brief(call.name());
     entry.checkMayChange(call.caller());
     entry.checkCanStand();
+    if (standing.settingsOf(call.name()).isEmpty()) {
+      standing.checkCanBeAsked(settings);
+    }
     standing.put(settings);
     try {
       // So that the reply says what cannot be promised.
       var _ = standing.find(call.name()).outline();
     } catch (InvalidQueryException | NoRoomException _) {
-      // The first tick reports that.
+      // The next tick reports that.
     }
     return standing.describe(call.name(), call.caller());
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.IpAddress;
 import org.muster.peer.api.Caller;
@@ -27,6 +28,7 @@ import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestionCalls.Dependants;
 import org.muster.peer.saved.SavedQuestions;
+import org.muster.sql.InvalidQueryException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -174,6 +176,22 @@ public final class StandingQuestions implements Closeable, Dependants {
         .map(Settings::analyst)
         .filter(owner -> permissions.mayAsk(owner, isLocal))
         .filter(owner -> webhook == null || permissions.objection(owner, webhook).isEmpty());
+  }
+
+  /** Throws if the saved question cannot be planned, with the named lists as they are now. */
+  void checkCanBeAsked(Settings settings) throws HttpException, IOException {
+    try {
+      var _ =
+          Outline.UNKNOWN.of(
+              services
+                  .saved()
+                  .askedBy(settings.analyst(), settings.name(), services.clock().millis()),
+              services.lists());
+    } catch (InvalidQueryException mistake) {
+      throw HttpException.badRequest("This question could not be asked: " + mistake.getMessage());
+    } catch (NoRoomException _) {
+      // The first tick tries again.
+    }
   }
 
   /** Throws what {@link #put} would, and changes nothing. */

@@ -1251,6 +1251,53 @@ class PostgresServerTest {
         .contains("inet");
   }
 
+  /** They have the forms that drivers, BI tools and administrators' tools send. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT typinput = 'array_in'::regproc AND typinput = 'pg_catalog.array_in'::regproc FROM pg_type WHERE oid = 1007; t
+          SELECT count(set_config('bytea_output', 'hex', false)) FROM pg_show_all_settings() WHERE name = 'bytea_output'; 0
+          SELECT count(encrypted) FROM pg_stat_gssapi WHERE pid = pg_backend_pid(); 0
+          SELECT usesuper OR pg_is_wal_replay_paused() FROM pg_user WHERE usename = current_role; f
+          SELECT rolcanlogin FROM pg_roles WHERE rolname = current_user; t
+          SELECT n.xmin + n.tableoid FROM pg_namespace n WHERE nspname = 'public'; 0
+          SELECT format('%I.%s', table_schema, table_name) FROM information_schema.tables WHERE table_name ~* 'FLOW'; public.flows
+          SELECT relname FROM pg_class WHERE relname SIMILAR TO 'fl%' AND relname NOT SIMILAR TO 'fl' AND relname !~* 'X'; flows
+          SELECT numeric_precision FROM information_schema.columns WHERE table_name = 'flows' AND column_name = 'bytes'; 64
+          SELECT has_column_privilege('flows', 'ts', 'select') AND NOT has_function_privilege(1, 'execute'); t
+          SHOW lc_collate; C
+          """)
+  void toolsLearnWhatTheyAskOfTheCatalogue(String sql, String value) throws SQLException {
+    try (var connection = connect("secret", "");
+        ResultSet rows = connection.createStatement().executeQuery(sql)) {
+      assertThat(column(rows, rows.getMetaData().getColumnLabel(1))).containsExactly(value);
+    }
+  }
+
+  @Test
+  void aTableMayBeNamedWithItsDatabase() throws SQLException {
+    try (var connection = connect("secret", "")) {
+      connection.createStatement().execute("SELECT 1 FROM \"muster\".\"public\".\"flows\" f");
+    }
+    assertThat(pact.asked.getFirst().sql()).doesNotContain("muster", "public");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT system.main.current_setting('secret_directory') FROM pg_class",
+        "SELECT \"SYSTEM\".format('{}', 1) FROM pg_class",
+        "SELECT current_setting(lower('secret_directory'))",
+        "SELECT relname FROM pg_class WHERE 'flows' SIMILAR TO relname || '%'",
+        "SELECT set_config(name, '0', false) FROM pg_settings"
+      })
+  void theCatalogueRefusesWhatWouldGiveDuckDbsMeaning(String sql) throws IOException {
+    assertThat(psql("").run(sql)).startsWith("ERROR:  0A000");
+  }
+
   @Test
   void everyKindOfJdbcMetadataIsAnswered() throws SQLException {
     try (var connection = connect("secret", "")) {
@@ -1293,7 +1340,7 @@ class PostgresServerTest {
           SELECT array_agg(relname ORDER BY relname) FROM pg_class WHERE relname = ANY ('{flows,sites}') => {flows,sites}
           SELECT c.reltype, pg_get_partkeydef(c.oid), pg_get_expr(c.relpartbound, c.oid), d.description FROM pg_class c LEFT JOIN pg_description d ON d.objoid = c.oid AND d.classoid = 'pg_class'::regclass WHERE relname = 'flows' => 0|||
           SELECT pg_get_expr(f.adbin, f.adrelid, true), d.objid, a.attnum FROM pg_attribute a LEFT JOIN pg_attrdef f ON f.adrelid = a.attrelid LEFT JOIN pg_depend d ON d.refobjid = a.attrelid WHERE attname = 'region' => ||3
-          SELECT r.rolname, d.description FROM pg_roles r LEFT JOIN pg_shdescription d ON d.objoid = r.oid => muster|
+          SELECT r.rolname, d.description FROM pg_roles r LEFT JOIN pg_shdescription d ON d.objoid = r.oid ORDER BY r.oid LIMIT 1 => muster|
           SELECT count(*) FROM pg_type WHERE oid = ANY ('{16,20,23}') AND oid <> ALL ('{20}') AND NOT oid = ANY ('{}') => 2
           SELECT a.typname, p.proname FROM pg_type AS a JOIN pg_proc p ON p.oid = a.typreceive LEFT JOIN pg_type e ON e.oid = a.typelem WHERE e.typname = 'inet' => _inet|array_recv
           SELECT typreceive, typsend FROM pg_catalog.pg_type WHERE (typreceive != 0 OR typsend != 0) AND typreceive::TEXT != 'array_recv' AND oid = 23 => int4recv|int4send

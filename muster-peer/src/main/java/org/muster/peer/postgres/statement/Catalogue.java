@@ -36,6 +36,7 @@ final class Catalogue {
           "current_database",
           "current_catalog",
           "current_user",
+          "current_role",
           "regclass",
           "regtype",
           "to_regclass",
@@ -43,7 +44,6 @@ final class Catalogue {
           "format_type",
           "obj_description",
           "col_description",
-          "has_table_privilege",
           "session_user");
 
   /**
@@ -60,6 +60,9 @@ final class Catalogue {
           "pg_constraint",
           "pg_enum",
           "pg_extension",
+          "pg_subscription",
+          "pg_largeobject_metadata",
+          "pg_ts_config",
           "pg_trigger");
 
   private final PactQuestions questions;
@@ -96,7 +99,7 @@ final class Catalogue {
     boolean isCall = statement.has(index + 1, "(");
     if (statement.has(index - 1, "as") || Functions.names().contains(name)) {
       return false;
-    } else if (name.equals("version")) {
+    } else if (name.equals("version") || name.matches("has_\\w+_privilege")) {
       return isCall;
     } else if (name.startsWith("pg_")) {
       return isCall

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -55,12 +56,17 @@ final class CatalogueContents {
 
   /** The statements that fill an empty database for this query. Most tables are not needed. */
   static String script(String database, String user, Map<String, String> settings, SqlText query) {
+    String systemColumns =
+        Stream.of("xmin", "tableoid")
+            .filter(name -> query.find(name) >= 0)
+            .map(name -> ", " + column(name + ":i"))
+            .collect(joining());
     StringJoiner tables = new StringJoiner("\n");
     TABLES.forEach(
         (name, creation) -> {
           if (SCRIPT.contains("INTO " + name + " ")
               || query.find(name.substring(name.indexOf('.') + 1)) >= 0) {
-            tables.add(creation);
+            tables.add(creation.replace(");", systemColumns + ");"));
           }
         });
     StringJoiner values = new StringJoiner(", ");

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.TextFunctions;
@@ -80,6 +81,9 @@ final class CatalogueDatabase {
           "ltrim",
           "rtrim",
           "abs",
+          "concat_ws",
+          "char_length",
+          "md5",
           "regexp_full_match");
 
   /**
@@ -192,6 +196,12 @@ final class CatalogueDatabase {
         JsonNode tree = new ObjectMapper().readTree(parsed.getString(1));
         if (tree.path("statements").size() != 1) {
           throw new SQLException(tree.path("error_message").asText("It is not one SELECT."));
+        }
+        // There DuckDB has its own functions under the macros' names.
+        if (Stream.of("catalog", "schema")
+            .flatMap(field -> tree.findValuesAsText(field).stream())
+            .anyMatch("system"::equalsIgnoreCase)) {
+          throw new SQLException("It has no schema system.");
         }
         for (String function : tree.findValuesAsText("function_name")) {
           boolean operator = !function.matches(".*\\w.*");

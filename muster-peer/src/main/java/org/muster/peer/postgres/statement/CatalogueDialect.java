@@ -5,6 +5,8 @@ import static org.muster.peer.postgres.statement.SqlText.quote;
 
 import com.google.common.collect.ImmutableSet;
 import java.util.BitSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
@@ -22,6 +24,11 @@ final class CatalogueDialect {
       ImmutableSet.of("oid", "int", "int4", "integer", "int8", "bigint");
 
   private static final ImmutableSet<String> COMPARISONS = ImmutableSet.of("=", "!", "<", ">", "in");
+
+  /**
+   * An escaped character, a class of characters, or one that a regular expression reads otherwise.
+   */
+  private static final Pattern SIMILAR_PART = Pattern.compile("\\\\.|\\[[^]\\[]*+]|[%_.^$]");
 
   /** What takes the place of so many tokens. */
   private record Replacement(int length, String sql) {}
@@ -87,6 +94,8 @@ final class CatalogueDialect {
     } else if (statement.has(index, "current_setting", "(") && isLoneLiteral(index + 2)) {
       // An unknown name gets the error that SHOW gives.
       var _ = settings.show(statement.value(index + 2));
+    } else if (statement.has(index, "similar", "to")) {
+      return similarTo(index + 2);
     } else if (isAmongLiterals(index)) {
       return amongLiterals(index);
     } else if (isFunctionAsNumber(index)) {
@@ -133,6 +142,28 @@ final class CatalogueDialect {
             || statement.has(index - 2, "any", "(")
             || statement.has(index - 2, "all", "(");
     return isArray ? new Replacement(1, "[" + elementsOf(statement.value(index)) + "]") : null;
+  }
+
+  /** DuckDB takes the pattern for a regular expression. */
+  private @Nullable Replacement similarTo(int pattern) throws SqlError {
+    if (statement.has(pattern, "null") || statement.kind(pattern) == Lexeme.Kind.PARAMETER) {
+      return null;
+    } else if (statement.kind(pattern) != Lexeme.Kind.STRING || statement.has(pattern + 1, "|")) {
+      throw new SqlError(State.UNSUPPORTED, "Here SIMILAR TO takes one pattern, in quotes.");
+    }
+    String expression =
+        SIMILAR_PART
+            .matcher(statement.value(pattern))
+            .replaceAll(
+                part ->
+                    Matcher.quoteReplacement(
+                        switch (part.group()) {
+                          case "%" -> ".*";
+                          case "_" -> ".";
+                          case ".", "^", "$" -> "\\" + part.group();
+                          default -> part.group();
+                        }));
+    return new Replacement(3, "SIMILAR TO " + quote("^(?:" + expression + ")$"));
   }
 
   /** Whether {@code = ANY ('{...}')} or {@code <> ALL ('{...}')} begins here. */

@@ -367,14 +367,15 @@ final class PactQuestions {
   }
 
   /**
-   * Removes the schema's name, because clients that have read the catalogue write {@code
-   * public.flows}, and gives {@code muster_answer()} the last answer's ID.
+   * Removes the database's and the schema's name, because clients that have read the catalogue
+   * write {@code public.flows}, and gives {@code muster_answer()} the last answer's ID.
    */
   private SqlText writtenOut(SqlText statement) throws SqlError {
     SqlText.Edit edit = statement.edit();
     for (int index = 0; index < statement.size(); index++) {
       if (statement.has(index, "public", ".") && Catalogue.isTable(statement, index + 2)) {
-        edit.replace(index, index + 2, "");
+        boolean hasDatabase = statement.has(index - 1, ".") && statement.isName(index - 2);
+        edit.replace(hasDatabase ? index - 2 : index, index + 2, "");
       } else if (statement.has(index, AnswerReferences.FUNCTION, "(", ")")) {
         edit.replace(index + 2, index + 3, SqlText.quote(lastAnswerId()) + ")");
       }

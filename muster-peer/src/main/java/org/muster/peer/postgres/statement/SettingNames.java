@@ -22,7 +22,10 @@ final class SettingNames {
           "default_table_access_method", "heap",
           "jit", "off",
           "default_transaction_read_only", "on",
-          "default_transaction_isolation", "read committed");
+          "default_transaction_isolation", "read committed",
+          "lc_collate", "C",
+          "lc_ctype", "C",
+          "is_superuser", "off");
 
   private static final ImmutableSet<String> OF_POSTGRES = read("unused-settings.txt");
 

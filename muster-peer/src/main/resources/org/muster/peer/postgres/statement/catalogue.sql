@@ -24,22 +24,33 @@ CREATE MACRO "!~~*"(text, pattern) AS NOT like_escape(lower(text), lower(pattern
 
 -- DuckDB reads the operator ~ as this function, which would match only a whole text.
 CREATE MACRO regexp_full_match(text, pattern) AS regexp_matches(text, pattern, 's');
+CREATE MACRO "~*"(text, pattern) AS regexp_matches(text, pattern, 'si');
+CREATE MACRO "!~*"(text, pattern) AS NOT regexp_matches(text, pattern, 'si');
 
 CREATE MACRO version() AS 'PostgreSQL 15.0 (Muster)';
 CREATE MACRO current_database() AS (SELECT database_name FROM session);
 CREATE MACRO current_catalog() AS (SELECT database_name FROM session);
 CREATE MACRO current_user() AS (SELECT user_name FROM session);
+CREATE MACRO current_role() AS (SELECT user_name FROM session);
 CREATE MACRO session_user() AS (SELECT user_name FROM session);
 CREATE MACRO current_schema() AS 'public';
 CREATE MACRO current_schemas(implicit) AS CASE WHEN implicit THEN ['pg_catalog', 'public'] ELSE ['public'] END;
 CREATE MACRO quote_ident(identifier) AS identifier::TEXT;
+CREATE MACRO quote_literal(text) AS '''' || replace(text, '''', '''''') || '''';
+CREATE MACRO format(form, a) AS printf(replace(form, '%I', '%s'), concat(a)),
+  (form, a, b) AS printf(replace(form, '%I', '%s'), concat(a), concat(b)),
+  (form, a, b, c) AS printf(replace(form, '%I', '%s'), concat(a), concat(b), concat(c));
 CREATE MACRO parse_ident(identifier) AS string_split(replace(identifier, '"', ''), '.');
 CREATE MACRO array_lower(elements, dimension) AS CASE WHEN len(elements) > 0 THEN 1 END;
 CREATE MACRO array_upper(elements, dimension) AS nullif(len(elements), 0);
 CREATE MACRO rows_of_series(low, high) AS unnest(generate_series(low, high)),
   (low, high, step) AS unnest(generate_series(low, high, step));
 -- The session has made the change, and left only the value.
-CREATE MACRO set_config(setting) AS setting;
+CREATE MACRO set_config(setting) AS setting, (name, setting, is_local) AS error('Call set_config by itself.')::TEXT;
+CREATE MACRO pg_show_all_settings() AS TABLE FROM settings;
+CREATE MACRO pg_is_wal_replay_paused() AS false;
+CREATE MACRO getdatabaseencoding() AS 'UTF8';
+CREATE MACRO pg_client_encoding() AS 'UTF8';
 CREATE MACRO pg_is_in_recovery() AS false;
 CREATE MACRO pg_is_other_temp_schema(object) AS false;
 CREATE MACRO pg_backend_pid() AS 0;
@@ -53,11 +64,18 @@ CREATE MACRO pg_table_is_visible(object) AS true;
 CREATE MACRO pg_type_is_visible(object) AS true;
 CREATE MACRO pg_function_is_visible(object) AS true;
 CREATE MACRO pg_collation_is_visible(object) AS true;
+CREATE MACRO pg_operator_is_visible(object) AS true;
+CREATE MACRO pg_conversion_is_visible(object) AS true;
 CREATE MACRO only_reads(rights) AS regexp_matches(rights, 'select|usage|connect', 'i');
 CREATE MACRO has_table_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
 CREATE MACRO has_schema_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
 CREATE MACRO has_database_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
 CREATE MACRO has_any_column_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+CREATE MACRO has_column_privilege(object, field, rights) AS only_reads(rights), (role, object, field, rights) AS only_reads(rights);
+CREATE MACRO has_function_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+CREATE MACRO has_sequence_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+CREATE MACRO has_type_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+CREATE MACRO pg_has_role(other, rights) AS only_reads(rights), (role, other, rights) AS only_reads(rights);
 
 -- Sizes are not known, and there are no comments, defaults, keys, indexes, partitions or views.
 CREATE MACRO pg_table_size(object) AS NULL::BIGINT;
@@ -82,6 +100,8 @@ CREATE MACRO pg_tablespace_location(object) AS NULL::TEXT;
 
 INSERT INTO pg_namespace (oid, nspname, nspowner) VALUES (11, 'pg_catalog', 10), (2200, 'public', 10);
 INSERT INTO pg_roles (oid, rolname, rolconnlimit) VALUES (10, 'muster', -1);
+INSERT INTO pg_roles (oid, rolname, rolconnlimit, rolcanlogin) SELECT 16000, user_name, -1, true FROM session WHERE user_name <> 'muster';
+INSERT INTO pg_user (usesysid, usename) SELECT oid, rolname FROM pg_roles;
 INSERT INTO pg_tablespace (oid, spcname, spcowner) VALUES (1663, 'pg_default', 10);
 INSERT INTO pg_settings BY NAME SELECT name, setting, setting AS reset_val FROM settings;
 INSERT INTO pg_settings (name, setting) VALUES ('max_index_keys', '32');
@@ -131,7 +151,10 @@ FROM pg_class, session ORDER BY oid;
 INSERT INTO standard.columns BY NAME
 SELECT database_name AS table_catalog, 'public' AS table_schema, table_name, name AS column_name,
   number AS ordinal_position, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, sql_name AS data_type,
-  'pg_catalog' AS udt_schema, short_name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
+  CASE WHEN category = 'N' AND length > 0 THEN 8 * length END AS numeric_precision,
+  CASE WHEN category = 'N' AND length > 0 THEN 2 END AS numeric_precision_radix,
+  CASE WHEN category = 'N' AND length > 0 THEN 0 END AS numeric_scale, CASE WHEN category = 'D' THEN 6 END AS datetime_precision,
+  database_name AS udt_catalog, 'pg_catalog' AS udt_schema, short_name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM fields JOIN types ON types.oid = fields.type, session ORDER BY relation, number;
 
 -- What regclass, regtype, regproc and regnamespace name, under each way to write it. It is a
