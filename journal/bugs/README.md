@@ -279,6 +279,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A tick that was made up read up to the present](past-tick-read-up-to-the-present.md)
 - [The shell went on with an earlier answer or list after a failed `\fetch` or `\attach`](shell-went-on-after-a-failed-fetch.md)
 - [The shell asked after a failed `\coverage`, and a failed script exited with 0](shell-asked-after-a-failed-coverage.md)
+- [The catalogue gave DuckDB's meanings, and lacked what tools ask for](catalogue-gave-duckdbs-meanings.md)
 - [Masking changed numbers and counts without its warning](masking-changed-computed-values-unwarned.md)
 - [Lines that were shipped to 0.2.0 were stored twice if they were read again after the upgrade](lines-shipped-before-the-upgrade-doubled.md)
 - [A backlog's unreadable records left their gap at the wrong time](backlogs-gap-was-dated-by-arrival.md)

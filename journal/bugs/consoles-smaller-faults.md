@@ -4,7 +4,7 @@
 
 | how it showed | cause and fix | test |
 | --- | --- | --- |
-| A watch with invalid SQL, or with a red list for the pact, was accepted | Its question was saved as a draft, which nobody checks. The page now saves it with `to_watch`, so a refusal changes nothing | `aWatchThatCouldNeverBeAskedIsRefused` |
+| A watch with invalid SQL, or with a red list for the pact, was accepted | Its question was saved as a draft, which nobody checks. The peer now refuses a new watch that it cannot plan. The page saves with `to_watch`, so that a refusal changes nothing. A watch that exists can still be given other settings while its list is away | `aWatchThatCouldNeverBeAskedIsRefused` |
 | A mistake after a parameter was at column 71 of a line of 54 | The peer counted with the values in place. The first fix only dropped the underline, and left the number wrong for every client. The peer now places the mistake in the text as it was given | `aMistakeAfterAParameterIsShownWhereItWasTyped`, `QuestionParametersTest` |
 | A pivot from `now() - '10 minutes'::interval` covered all time | One spelling of an interval was known. Casts, fractions, several parts and clock times are now read too | `aPivotKeepsARangeThatIsWrittenAsACast`, `cases.js` |
 | *Sources* kept "no gap" after its peer had frozen | The first fix renewed it every 15 s, but waited 45 s for a reply, and never replaced a table that had a filter. It now asks for the counts every 2 s and waits 5 s, and a failure replaces everything | `aFrozenPeersSourcesAreNotLeftInViewUnderAFilter` |
@@ -20,4 +20,4 @@
 
 The last five tests were written after their fixes. Those of the gap and the audit give the page a made-up reply.
 
-**Cost.** While *Sources* is open, it makes two cheap calls every 2 s, and asks its local question every 15 s. A question with parameters keeps its written text in memory until it is answered.
+**Cost.** A program must add a named list before it starts a watch that reads it. While *Sources* is open, it makes two cheap calls every 2 s, and asks its local question every 15 s. A question with parameters keeps its written text in memory until it is answered.

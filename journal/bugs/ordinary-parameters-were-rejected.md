@@ -13,6 +13,7 @@ The catalogue's queries are not typed by the planner, so their parameters were d
 
 **What lost.** Making `current_setting(NULL)` NULL in the text was undone, since the column was named after the value. One `prepare` for all parameters types none in `oid = ANY ($1) AND b = $2`, or in `$1 IS NULL OR oid = $1`: DuckDB gives up at the first use that it cannot type.
 It also fails an internal assertion on a `$2` without a `$1`. A wrong guess was that a macro's result keeps its type for NULL. A look-up in a map does not, so those macros cast.
+The macro also made DuckDB's own `system.main.current_setting` callable, since functions are allowed by name. That was caught before it landed, and the schema `system` is now refused.
 
 **Where it still differs.** A use that DuckDB cannot type, such as `attnum > $1 + 1`, is described as text, and needs a cast for asyncpg. An object's number is `int4` in a comparison, where PostgreSQL says `oid`.
 

@@ -15,4 +15,4 @@ Behind that fault lay another: ADBC reads every result by `COPY … (FORMAT bina
 ADBC 0.11 was run by hand against two peers: rows, no rows, a table's schema and the list of objects. The suite leaves it out, as it came with an older Python than the other drivers have.
 Npgsql and Power BI are only imitated, by statements of the forms that they send.
 
-**Cost.** COSTS
+**Cost.** With [the other additions](catalogue-gave-duckdbs-meanings.md), a catalogue query takes 90, 84 and 84 ms, where it took 76, 72 and 77: medians of 40, old and new in turn, on a busy machine.

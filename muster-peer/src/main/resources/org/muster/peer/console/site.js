@@ -80,7 +80,9 @@ async function countsOfSources() {
   const signal = AbortSignal.timeout(PATIENCE_MILLIS);
   const [all, named] = await Promise.all([get("/v1/sources", signal), get("/v1/named-lists", signal)]);
   // A named list is replaced whole, so the peer counts none of its rows as stored.
-  const rowsOfList = new Map(named.named_lists.map(({ name, rows }) => [`list ${name}`, rows]));
+  const rowsOfList = new Map(
+    named.named_lists.map((/** @type {{name: string, rows: number}} */ { name, rows }) => [`list ${name}`, rows]),
+  );
   const totals = all.sources.map((/** @type {{name: string, stored: number, malformed: object}} */ source) => ({
     ...source,
     stored: rowsOfList.get(source.name) ?? source.stored,

@@ -34,7 +34,7 @@ class QuestionParametersTest {
         "SELECT ^nothing, $1, $2 FROM flows",
         "SELECT $1, $2, $1, ^nothing FROM flows",
         "SELECT $1,\n  $2 + ^nothing FROM flows",
-        "SELECT $2 FROM flows WHERE site = '$1'\n  LIMIT ^$1"
+        "SELECT '$1', $2\n  FROM ^$1"
       })
   void aMistakeIsPlacedInTheTextAsItWasWritten(String marked) throws IOException {
     var bound =

@@ -57,6 +57,7 @@ CREATE MACRO pg_backend_pid() AS 0;
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 CREATE MACRO pg_get_userbyid(role) AS 'muster';
 CREATE MACRO pg_encoding_to_char(number) AS 'UTF8';
+CREATE MACRO pg_char_to_encoding(name) AS CASE WHEN upper(name) = 'UTF8' THEN 6 ELSE -1 END;
 CREATE MACRO pg_size_pretty(bytes) AS CASE WHEN bytes IS NOT NULL THEN error('no size can be shown here')::TEXT END;
 
 -- Everything can be seen and read, and nothing can be changed.
@@ -66,6 +67,8 @@ CREATE MACRO pg_function_is_visible(object) AS true;
 CREATE MACRO pg_collation_is_visible(object) AS true;
 CREATE MACRO pg_operator_is_visible(object) AS true;
 CREATE MACRO pg_conversion_is_visible(object) AS true;
+CREATE MACRO pg_opclass_is_visible(object) AS true;
+CREATE MACRO pg_opfamily_is_visible(object) AS true;
 CREATE MACRO only_reads(rights) AS regexp_matches(rights, 'select|usage|connect', 'i');
 CREATE MACRO has_table_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
 CREATE MACRO has_schema_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
