@@ -1,11 +1,13 @@
 package org.muster.ingest.lines;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Direction;
@@ -17,8 +19,8 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 
 /**
- * Zeek's conn.log, as TSV or as JSON, and {@code conn_long}, which has the running totals of open
- * connections. Records that name another log as their path are skipped.
+ * Zeek's conn.log, as TSV or as JSON, and {@code conn_long}, which reports open connections.
+ * Records that name another log as their path are skipped.
  */
 public final class ZeekParser extends LineParser {
   private static final Splitter TABS = Splitter.on('\t');
@@ -76,6 +78,9 @@ public final class ZeekParser extends LineParser {
   /** A header belongs to tab-separated lines, and says nothing about JSON records. */
   @Override
   void parse(String line, ParsedRecord parsed) {
+    if (Fields.skipsBrackets(line, parsed)) {
+      return;
+    }
     boolean inAnotherLog = header != null && header.startsWith(PATH);
     boolean inLongLog = header != null && header.startsWith(PATH + CONN_LONG);
     if (line.startsWith(LONG_FIELDS) || (inLongLog && line.startsWith(FIELDS))) {
@@ -94,7 +99,7 @@ public final class ZeekParser extends LineParser {
       boolean json = line.indexOf('\t') < 0 && line.indexOf('{') >= 0;
       if (json ? namedAsAnotherLog : inAnotherLog && !isOfConn(line)) {
         if (json || inLongLog) {
-          parsed.open(_ -> openFlows(fields(line, json, longColumns)));
+          goesOn(() -> fields(line, json, longColumns), parsed);
         }
         parsed.skipped();
       } else {
@@ -146,13 +151,16 @@ public final class ZeekParser extends LineParser {
       return;
     }
     if (path.equals(CONN_LONG)) {
-      parsed.open(_ -> openFlows(fields));
+      goesOn(() -> fields, parsed);
     }
     parsed.skipped();
   }
 
-  private static List<Flow> openFlows(Fields fields) {
-    return fields.find("duration") == null ? List.of() : flows(fields);
+  private static void goesOn(Supplier<Fields> reading, ParsedRecord parsed) {
+    Supplier<Fields> fields = Suppliers.memoize(reading::get);
+    parsed.goesOn(
+        _ -> flows(fields.get()),
+        _ -> time(fields.get().text("ts")) + millis(fields.get().text("duration")));
   }
 
   /** Takes the IP byte counts: orig_bytes is inferred from sequence numbers, and can be wild. */

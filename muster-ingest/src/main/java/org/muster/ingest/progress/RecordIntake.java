@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,8 +49,10 @@ public final class RecordIntake {
 
   /**
    * @param fileMillis the time of the records that state none
+   * @param seeksValues see {@link EqualFlows}. A replacement would find the rows that it replaces
    */
-  private record Dating(Duration formerError, long fileMillis, boolean mayBeRedated) {}
+  private record Dating(
+      Duration formerError, long fileMillis, boolean mayBeRedated, boolean seeksValues) {}
 
   private static final class DryRun extends RefusedException {
     private static final long serialVersionUID = 1;
@@ -75,7 +79,7 @@ public final class RecordIntake {
         transaction ->
             admit(
                 offer,
-                new Dating(Duration.ZERO, Long.MIN_VALUE, false),
+                new Dating(Duration.ZERO, Long.MIN_VALUE, false, false),
                 bookmarks,
                 transaction,
                 outcome.clear()));
@@ -83,18 +87,18 @@ public final class RecordIntake {
   }
 
   /** Stores a follower's reports of open connections, if no record came with them. */
-  public void take(List<Flow> openFlows, String kind, Origin origin) throws StoreException {
+  public void take(List<Flow> openFlows, Origin origin) throws StoreException {
     if (!openFlows.isEmpty()) {
-      store.transact(null, transaction -> appendAlone(openFlows, kind, origin, false, transaction));
+      store.transact(null, transaction -> appendAlone(openFlows, origin, false, transaction));
     }
   }
 
   private Receipt appendAlone(
-      List<Flow> openFlows, String kind, Origin origin, boolean isLast, Transaction transaction)
+      List<Flow> openFlows, Origin origin, boolean isLast, Transaction transaction)
       throws SQLException, StoreException {
     LogBatch batch =
-        new OpenFlows(store, transaction, kind, origin)
-            .count(LogBatch.withoutRows().from(origin), openFlows, isLast);
+        new OpenFlows(store, transaction, origin)
+            .addTo(LogBatch.withoutRows().from(origin), openFlows, isLast);
     return Iterables.isEmpty(batch.rows())
         ? Receipt.unchanged(transaction.head())
         : transaction.append(batch);
@@ -130,13 +134,14 @@ public final class RecordIntake {
               .from(request.offer().origin()));
     } else if (request.totals().isEmpty() && request.offer().records().isEmpty()) {
       Offer offer = request.offer();
-      count(
-          appendAlone(offer.openFlows(), offer.kind(), offer.origin(), offer.ends(), transaction),
-          outcome);
+      count(appendAlone(offer.openFlows(), offer.origin(), offer.ends(), transaction), outcome);
     } else if (request.totals().isEmpty()) {
       Dating dating =
           new Dating(
-              formerError(request, transaction), request.fileMillis(), request.mayBeRedated());
+              formerError(request, transaction),
+              request.fileMillis(),
+              request.mayBeRedated(),
+              !request.replaces());
       Offer offer = request.samples().name(request.offer(), new RecordHashes(transaction));
       admit(offer, dating, List.of(), transaction, outcome);
     } else {
@@ -264,6 +269,13 @@ public final class RecordIntake {
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
         offer.reader().isNewSinceUpgrade() ? Long.MIN_VALUE : newestUnhashed(offer.kind(), site);
+    BitSet equal =
+        dating.seeksValues()
+            ? EqualFlows.in(offer, judgement.records(), transaction)
+            : new BitSet();
+    Set<Row> reported =
+        new CiscoKinds(transaction, offer.kind(), offer.origin())
+            .reported(Iterables.concat(Lists.transform(offer.records(), FileRecord::rows)));
     Map<Destination, BatchPart> parts = new LinkedHashMap<>();
     // A follower's first record goes on from those that it has stored.
     boolean followsACopy = offer.reader().follows();
@@ -272,6 +284,9 @@ public final class RecordIntake {
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
       String unnamed = judgement.batchWithoutAName(hash).map(String::valueOf).orElse("");
+      if (hash.fate() == Fate.NEW && !reported.isEmpty() && !Collections.disjoint(reported, rows)) {
+        hash = hash.with(Fate.SKIPPED, 0);
+      }
       Admission.Verdict verdict = admission.on(rows, known(hash, barred.on(record), unnamed));
       if (verdict == Admission.Verdict.SKIP_ERASED) {
         outcome.setErasedRows(outcome.getErasedRows() + rows.size());
@@ -307,6 +322,8 @@ public final class RecordIntake {
           && retainedFrom <= record.timeMillis()
           && record.timeMillis() <= newestUnhashed + dating.formerError().toMillis()) {
         part.add(record.heldAs(HoldCause.BEFORE_UPGRADE, ""));
+      } else if (equal.get(i)) {
+        part.add(record.heldAs(HoldCause.REPEATED_RECORDS, ""));
       } else {
         part.add(record);
         if (judgement.isPossiblyRepeated(i)) {
@@ -378,7 +395,7 @@ public final class RecordIntake {
     boolean isLast = offer.ends() && !offer.reader().follows();
     BatchPart flows = parts.get(new Destination(Table.FLOWS, null));
     if (flows == null || flows.isEmpty()) {
-      count(appendAlone(open, offer.kind(), offer.origin(), isLast, transaction), outcome);
+      count(appendAlone(open, offer.origin(), isLast, transaction), outcome);
     }
     for (Map.Entry<Destination, BatchPart> each : parts.entrySet()) {
       BatchPart part = each.getValue();
@@ -387,12 +404,11 @@ public final class RecordIntake {
             part.enter(each.getKey().table(), offer.origin(), transaction)
                 .withBookmark(waiting.isEmpty() ? null : waiting.removeLast());
         FileRecord line = each.getKey().cutLine();
-        OpenFlows counter = new OpenFlows(store, transaction, offer.kind(), offer.origin());
+        new CiscoKinds(transaction, offer.kind(), offer.origin()).note(part.rows);
         if (line != null) {
-          batch = counter.countCut(batch);
           new CutLines(transaction).keep(batch, line.text(), line.possibleRows());
         } else if (batch.table() == Table.FLOWS) {
-          batch = counter.count(batch, open, isLast);
+          batch = new OpenFlows(store, transaction, offer.origin()).addTo(batch, open, isLast);
         }
         count(transaction.append(batch), outcome);
       } else if (!offer.ends()) {

@@ -27,6 +27,7 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.Parts;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.progress.Admission.Known;
+import org.muster.store.SiteStore;
 import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Origin;
@@ -206,11 +207,14 @@ public final class ShippedRecords {
    *
    * @param open the batch's reports of open connections
    */
-  public void admit(Transaction transaction, Origin origin, OpenFlows counter, List<Flow> open)
+  public void admit(
+      SiteStore store, Transaction transaction, String kind, Origin origin, List<Flow> open)
       throws SQLException, StoreException {
+    OpenFlows reports = new OpenFlows(store, transaction, origin);
+    CiscoKinds cisco = new CiscoKinds(transaction, kind, origin);
     if (!open.isEmpty()
         && records.stream().noneMatch(each -> each.record().table() == Table.FLOWS)) {
-      transaction.append(counter.count(LogBatch.withoutRows().from(origin), open, false));
+      transaction.append(reports.addTo(LogBatch.withoutRows().from(origin), open, false));
     }
     if (records.isEmpty()) {
       return;
@@ -233,7 +237,7 @@ public final class ShippedRecords {
     for (Shipped each : preceding) {
       each.marks().forEach(mark -> earlier.computeIfPresent(mark.hash(), (_, count) -> count - 2));
     }
-    write(earlier, transaction, origin, batch -> counter.count(batch, open, false));
+    write(earlier, transaction, origin, batch -> reports.addTo(cisco.admit(batch), open, false));
   }
 
   /** Holds all the records. */

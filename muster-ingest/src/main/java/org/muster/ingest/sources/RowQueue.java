@@ -34,6 +34,7 @@ import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.progress.Admission;
+import org.muster.ingest.progress.CiscoKinds;
 import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
@@ -257,9 +258,9 @@ final class RowQueue implements RecordSink, Closeable {
   private LogBatch admitted(LogBatch batch, List<Flow> open, Transaction transaction, Origin origin)
       throws SQLException {
     Admission admission = Admission.ofCollector(store);
-    return new OpenFlows(store, transaction, kind, origin)
-        .count(
-            admission.applyTo(batch),
+    return new OpenFlows(store, transaction, origin)
+        .addTo(
+            new CiscoKinds(transaction, kind, origin).admit(admission.applyTo(batch)),
             open.stream().filter(report -> !admission.keepsOut(report)).toList(),
             false);
   }

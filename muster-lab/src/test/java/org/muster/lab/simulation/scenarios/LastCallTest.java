@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
@@ -60,6 +61,20 @@ class LastCallTest {
         .returns(slow.name(), MissingSite::getSite)
         .returns(MissingSite.Reason.LATE, MissingSite::getReason);
     assertThat(List.of(required, all, patient)).allMatch(reply -> missingFrom(reply).isEmpty());
+  }
+
+  /** It would be left out half as late again as the others, and needs little longer than that. */
+  @Test
+  @ExpectedFailure(value = "burst-names-a-sound-site-late", showing = "the missing are [LATE]")
+  void soIsTheSlowestInABurstThatIsSlowAtEverySite() {
+    trial.pact.sites().forEach(site -> site.model().delayEachScan(120));
+    slow.model().delayEachScan(220);
+
+    Tally tally =
+        Tally.of(trial, () -> new Load(trial, List.of(Shape.HISTOGRAM)).openLoop(400, 100));
+
+    assertThat(tally.answers()).isEqualTo(40);
+    assertThat(tally.worstCoverage()).as(tally.worstAnswer()).isEqualTo(1);
   }
 
   private List<Reply> askDuringTheLoad(Terms.Builder terms) {

@@ -13,6 +13,8 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.query.Standing;
+import org.muster.core.query.Standing.Awaited;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dht.Holder;
@@ -34,6 +36,8 @@ import org.muster.protocol.scheduling.Patience;
 
 /** Keeps a query put at a working root: an owner of its key, in the asking peer's own cell. */
 final class RootSearch {
+  private record Quiet(Awaited awaited, long since) {}
+
   private final Job job;
   private final Context context;
   private final Query query;
@@ -43,6 +47,7 @@ final class RootSearch {
   private final BiConsumer<Holder, RootReport> replied;
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
+  private final Map<Holder, Quiet> quiet = new HashMap<>();
   private final Map<Holder, String> firstCheckers = new HashMap<>();
 
   /**
@@ -115,6 +120,37 @@ final class RootSearch {
 
   void review() {
     put.review();
+    others().filter(Holder::isLive).filter(this::hasStalled).toList().forEach(this::backUp);
+  }
+
+  /**
+   * Whether a root that awaits no sites, by its own last word or for lack of any, has been quiet
+   * for too long. In a crowded pact a second root would only take another question's place.
+   */
+  private boolean hasStalled(Holder root) {
+    Quiet last = quiet.get(root);
+    return last != null
+        && job.hasReached(last.since() + timetable.quietRootMillis())
+        && !context.isCrowded(query, root.since(), last.since());
+  }
+
+  /** A root that says that it awaits sites is believed, since a second would await them too. */
+  private void noteNews(Holder root, RootReport report) {
+    if (!(report instanceof RootReport.Running running)) {
+      quiet.remove(root);
+      return;
+    }
+    Standing standing = running.standing();
+    if (standing.getAwaited() == Awaited.NO_SITES
+        || standing.equals(Standing.getDefaultInstance())) {
+      quiet.merge(
+          root,
+          new Quiet(standing.getAwaited(), job.now()),
+          (old, fresh) -> old.awaited() == fresh.awaited() ? old : fresh);
+      job.reviewSoon();
+    } else {
+      quiet.remove(root);
+    }
   }
 
   /** Adds a root unless one is working, and returns whether one is. */
@@ -215,7 +251,9 @@ final class RootSearch {
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
       onCharge.accept(outcome.getCharge());
-      reported.accept(root, RootReport.decode(outcome));
+      RootReport report = RootReport.decode(outcome);
+      noteNews(root, report);
+      reported.accept(root, report);
     }
 
     @Override
