@@ -125,6 +125,7 @@ public final class Shell {
     try {
       for (; !parts.isEmpty(); parts.removeFirst()) {
         if (!performPart(parts.getFirst())) {
+          parts.clear();
           return false;
         }
       }

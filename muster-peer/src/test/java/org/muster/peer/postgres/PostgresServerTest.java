@@ -1288,7 +1288,7 @@ class PostgresServerTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT system.main.current_setting('secret_directory') FROM pg_class",
+        "SELECT system.main.current_setting(lower('secret_directory')) FROM pg_class",
         "SELECT \"SYSTEM\".format('{}', 1) FROM pg_class",
         "SELECT current_setting(lower('secret_directory'))",
         "SELECT relname FROM pg_class WHERE 'flows' SIMILAR TO relname || '%'",
