@@ -72,6 +72,33 @@ class WholeQuestionsIT {
   }
 
   @Test
+  void theHeaderAsksForALookWhileMostOfThePactIsSilent() throws IOException {
+    // With no link left, the problem would be another.
+    String spared =
+        pact.site(0)
+            .client()
+            .get("/v1/roster")
+            .path("members")
+            .valueStream()
+            .filter(member -> member.path("link").asText().equals("up"))
+            .findFirst()
+            .orElseThrow()
+            .path("site")
+            .asText();
+    for (PactSite site : pact.sites().subList(1, 6)) {
+      if (!site.site().equals(spared)) {
+        site.process().pause();
+      }
+    }
+
+    browser.click("#health-button");
+
+    browser.see("#dialog", "% of the members are silent");
+    assertThat(pact.site(0).client().get("/v1/health").toString()).contains("no_majority");
+    browser.see("#health-button", "to look at");
+  }
+
+  @Test
   void acceptingARefusalKeepsTheSitesTheTimeAndTheParameters() throws IOException {
     pact.site(2).process().pause();
     pact.site(3).process().pause();
