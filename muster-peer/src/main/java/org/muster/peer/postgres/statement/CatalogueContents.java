@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -20,6 +21,9 @@ import org.muster.peer.postgres.wire.ValueType;
 /** The tables and macros that a catalogue query sees: the schema and the session. */
 final class CatalogueContents {
   private static final String SCRIPT = read("catalogue.sql");
+
+  /** A regproc, which is kept as the function's name. */
+  private static final String FUNCTION = "TEXT DEFAULT '-'";
 
   /**
    * By their letters in catalogue-tables.txt. PostgreSQL mostly writes "none" as 0, not as NULL.
@@ -41,7 +45,9 @@ final class CatalogueContents {
           "I",
           "INTEGER[]",
           "T",
-          "TEXT[]");
+          "TEXT[]",
+          "p",
+          FUNCTION);
 
   /** The statement that makes each table, by the table's name. */
   private static final ImmutableMap<String, String> TABLES = readTables();
@@ -50,12 +56,17 @@ final class CatalogueContents {
 
   /** The statements that fill an empty database for this query. Most tables are not needed. */
   static String script(String database, String user, Map<String, String> settings, SqlText query) {
+    String systemColumns =
+        Stream.of("xmin", "tableoid")
+            .filter(name -> query.find(name) >= 0)
+            .map(name -> ", " + column(name + ":i"))
+            .collect(joining());
     StringJoiner tables = new StringJoiner("\n");
     TABLES.forEach(
         (name, creation) -> {
           if (SCRIPT.contains("INTO " + name + " ")
               || query.find(name.substring(name.indexOf('.') + 1)) >= 0) {
-            tables.add(creation);
+            tables.add(creation.replace(");", systemColumns + ");"));
           }
         });
     StringJoiner values = new StringJoiner(", ");
@@ -64,7 +75,7 @@ final class CatalogueContents {
         CREATE SCHEMA standard;
         CREATE TABLE session AS SELECT %s AS database_name, %s AS user_name;
         CREATE TABLE settings AS FROM (VALUES %s) t (name, setting);
-        CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length, category);
+        CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length, category, stem);
         CREATE TABLE fields AS FROM (VALUES %s) t (relation, table_name, number, name, type, nullable);
         """
             .formatted(quote(database), quote(user), values, types(), fields())
@@ -79,6 +90,11 @@ final class CatalogueContents {
 
   static boolean hasTable(String name) {
     return TABLES.containsKey(name);
+  }
+
+  /** Whether this is a column of pg_type that names a function. */
+  static boolean isFunctionColumn(String name) {
+    return TABLES.getOrDefault("pg_type", "").contains('"' + name + "\" " + FUNCTION);
   }
 
   private static ImmutableMap<String, String> readTables() {
@@ -110,9 +126,24 @@ final class CatalogueContents {
   private static String types() {
     StringJoiner rows = new StringJoiner(", ");
     for (ValueType type : ValueType.values()) {
-      rows.add(row(type.oid(), type.shortName(), type.sqlName(), type.length(), category(type)));
+      rows.add(
+          row(
+              type.oid(),
+              type.shortName(),
+              type.sqlName(),
+              type.length(),
+              category(type),
+              stem(type)));
     }
     return rows.toString();
+  }
+
+  /** How the names of the type's functions begin, as in int4recv and inet_recv. */
+  private static String stem(ValueType type) {
+    return switch (type) {
+      case NUMERIC, DATE, TIMESTAMP, INSTANT, INTERVAL, INET, CIDR -> type.shortName() + "_";
+      default -> type.element().isPresent() ? "array_" : type.shortName();
+    };
   }
 
   private static String category(ValueType type) {
