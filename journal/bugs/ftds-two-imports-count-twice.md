@@ -18,3 +18,4 @@ A running source reads rows only if another has stored the other kind for that t
 **Attempt to break it.** The first form skipped what it found. A model tester lost true records by that in five ways, with no gap: one teardown excused three later connections on the same ports, two named devices were not told apart, and any row without packets passed for a teardown. A skipped record also came back after an erasure, which knew nothing of it.
 Matching more closely would have mended some of those. But nothing shows that two sources are one device, so such records are now held. `OtherFormatTest.noLaterConnectionWithTheSamePortsIsLost` shows it, and the first test now demands the hold where it had demanded none.
 An event near another sensor's row of no packets is held needlessly, since it cannot be told from a teardown that 0.4.0 stored.
+The same tester's 60,000 events of one pair of ports took minutes, since each was compared with all the others. The store now returns only rows of the other kind.

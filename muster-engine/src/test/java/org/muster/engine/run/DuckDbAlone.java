@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
@@ -48,19 +49,28 @@ public final class DuckDbAlone implements AutoCloseable {
       snapshot.equip(AddedFunctions::register);
       SiteData site =
           new SiteData(
-              profile.site(),
-              profile.kind(),
-              profile.region(),
-              profile.pseudonyms(),
-              store,
-              snapshot,
-              new Memory(MemoryAccount.alone(0), Ticker.systemTicker()),
-              unsliced,
-              false);
+                  profile.site(),
+                  profile.kind(),
+                  profile.region(),
+                  profile.pseudonyms(),
+                  store,
+                  snapshot,
+                  new Memory(MemoryAccount.alone(0), Ticker.systemTicker()),
+                  unsliced,
+                  false)
+              .withBlocklist();
+      // It is a part of masking, and OwnBlocklistTest holds it to a site that does not mask.
+      UnaryOperator<Relation> masked =
+          site.blocklist() == null ? each -> each : BlocklistTests::rewrite;
       List<Target> targets = outputs(plan, 0, rows);
+      targets.replaceAll(
+          each -> new Target(masked.apply(each.relation()), each.types(), each.sink()));
       if (!targets.isEmpty()) {
         new AtSite(plan, site, workspace, QueryLists.NONE, Optional.empty())
-            .execute(new Inputs(), plan.getStages(0).getSharedList(), targets);
+            .execute(
+                new Inputs(),
+                plan.getStages(0).getSharedList().stream().map(masked).toList(),
+                targets);
       }
     }
     return rows;

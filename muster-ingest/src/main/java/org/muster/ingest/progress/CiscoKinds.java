@@ -105,14 +105,14 @@ public final class CiscoKinds {
     }
     List<Flow> ways = flows.stream().flatMap(flow -> Stream.of(flow, flow.reversed())).toList();
     StoredFlows stored =
-        StoredFlows.like(
+        StoredFlows.byPackets(
             transaction,
+            !areEvents,
             ways,
             Matches.startsOf(flows),
             Range.closed(-MOST_MILLIS_APART, MOST_MILLIS_APART));
     for (Flow flow : flows) {
       if (Stream.concat(stored.near(flow), stored.near(flow.reversed()))
-          .filter(row -> isOfKind(row.flow(), !areEvents))
           .anyMatch(row -> seeksAny || others.contains(row.batch()))) {
         reported.add(flow);
       }

@@ -64,6 +64,18 @@ public final class StoredFlows {
     return new StoredFlows(shiftMillis).read(transaction, "true", flows, starts);
   }
 
+  /** The same, with just the rows that count packets, or just those that have only a duration. */
+  public static StoredFlows byPackets(
+      Transaction transaction,
+      boolean havePackets,
+      List<Flow> flows,
+      List<Range<Long>> starts,
+      Range<Long> shiftMillis)
+      throws SQLException {
+    String condition = havePackets ? "packets > 0" : "packets = 0 AND duration_ms IS NOT NULL";
+    return new StoredFlows(shiftMillis).read(transaction, condition, flows, starts);
+  }
+
   /** The same, without the rows that one import has stored of one file. */
   public static StoredFlows ofOtherFiles(
       Transaction transaction,
