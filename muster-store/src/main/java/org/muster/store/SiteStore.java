@@ -534,7 +534,7 @@ public final class SiteStore implements Closeable {
 
   /** The {@link #position} of each of the sources that has one. */
   public Map<String, String> positions(Collection<String> sources) throws StoreException {
-    return storage.lookUp(open -> open.ledger().positions(sources));
+    return storage.survey(open -> open.log().positions(sources));
   }
 
   /** The sources whose names begin so, each with the time of its oldest remaining bookmark. */

@@ -687,7 +687,7 @@ final class FileFollower implements Closeable {
       return log.path();
     }
     Path last = movedTo;
-    movedTo = LeftFiles.find(log.inode(), last).orElse(log.path());
+    movedTo = LeftFiles.find(log.inode(), last, writable.placeOfRead()).orElse(log.path());
     Fingerprint own = log.start().fingerprint();
     if (!movedTo.equals(last)
         && !LeftFiles.isDeleted(movedTo)
@@ -883,7 +883,7 @@ final class FileFollower implements Closeable {
   /** Sees that a finished file is found again, should a writer add to it. */
   private void keep(OpenLog log, List<Rotated> rotated) throws IOException {
     Optional<Path> path =
-        log.isCompressed() ? Optional.of(log.path()) : left.keep(log.inode(), log.path(), true);
+        log.isCompressed() ? Optional.of(log.path()) : left.keep(log.inode(), log.isStillAt(log.path()) ? log.path() : movedTo, true);
     if (Rotations.startingWith(log.start().fingerprint(), rotated).isEmpty()) {
       path.filter(name -> !LeftFiles.isDeleted(name)).ifPresent(history::noteStray);
     }

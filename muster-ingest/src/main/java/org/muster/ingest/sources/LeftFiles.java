@@ -203,9 +203,12 @@ final class LeftFiles implements Closeable {
     file.handle.close();
   }
 
-  static Optional<Path> find(long inode, Path last) throws IOException {
-    if (OpenLog.hasInode(last, inode)) {
-      return Optional.of(last);
+  /** The likely paths spare it a look at each of the process's descriptors. */
+  static Optional<Path> find(long inode, Path... likely) throws IOException {
+    for (Path path : likely) {
+      if (OpenLog.hasInode(path, inode)) {
+        return Optional.of(path);
+      }
     }
     for (Path link : MoreFiles.listFiles(DESCRIPTORS)) {
       if (OpenLog.hasInode(link, inode)) {

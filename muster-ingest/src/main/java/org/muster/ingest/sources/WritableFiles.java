@@ -32,6 +32,7 @@ final class WritableFiles implements Closeable {
   private @Nullable Arrivals atTarget;
   private @Nullable FileHandle liveFile;
   private List<Path> earlier = List.of();
+  private Path placeOfRead = Path.of("");
 
   WritableFiles(Path live, LeftFiles left, SourceIndex site) {
     this.live = live;
@@ -86,6 +87,7 @@ final class WritableFiles implements Closeable {
     }
     liveFile = null;
     if (last != null && last.inode() == beingRead) {
+      placeOfRead = last.locate();
       last.close();
     } else if (last != null) {
       left.keep(last);
@@ -93,6 +95,11 @@ final class WritableFiles implements Closeable {
     liveFile = FileHandle.ifThere(live).orElse(null);
     watch();
     return takeUnseen(liveFile == null ? (_, _) -> {} : Arrivals::opened, wasAway);
+  }
+
+  /** Returns where the file that the follower had open was, when it had lost the log's name. */
+  Path placeOfRead() {
+    return placeOfRead;
   }
 
   private void watch() {

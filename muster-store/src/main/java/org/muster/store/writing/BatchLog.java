@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.store.batches.Bookmark;
 import org.muster.store.batches.LoggedCommit;
 import org.muster.store.batches.RequestKey;
 import org.muster.store.database.Database;
@@ -48,6 +50,7 @@ public final class BatchLog implements Closeable {
   private final Database database;
   private final Ledger ledger;
   private final HeldRows heldRows;
+  private final KnownPositions positions;
   private RecordFile file;
 
   private final List<SmallCommit> commits = new ArrayList<>();
@@ -61,6 +64,7 @@ public final class BatchLog implements Closeable {
     this.folder = folder;
     this.database = database;
     this.ledger = ledger;
+    positions = new KnownPositions(ledger);
     heldRows = new HeldRows(database.writer());
     file = new RecordFile(folder.batchLog());
   }
@@ -143,6 +147,7 @@ public final class BatchLog implements Closeable {
 
   private void keep(SmallCommit commit) {
     commits.add(commit);
+    positions.log(commit.entry());
     if (commit.entry().keyHash() != null) {
       byKey.put(commit.entry().keyHash(), commit.entry());
     }
@@ -167,6 +172,7 @@ public final class BatchLog implements Closeable {
     database.commit(database.writer());
     commits.clear();
     byKey.clear();
+    positions.forget();
     batches = ImmutableList.of();
     weight = 0;
     file.continueAt(0);
@@ -214,6 +220,13 @@ public final class BatchLog implements Closeable {
   public void giveUpTheRest() throws SQLException, IOException {
     moveToDatabase();
     file.cutAtEnd();
+  }
+
+  /** As {@link Ledger#positions}, with these batches. */
+  public Map<String, String> positions(Collection<String> sources) throws SQLException, IOException {
+    return hasBegun || sources.stream().anyMatch(name -> name.startsWith(Bookmark.INTACT))
+        ? withLinesInLedger(() -> ledger.positions(sources))
+        : positions.of(sources);
   }
 
   /** Statements that only read. */
