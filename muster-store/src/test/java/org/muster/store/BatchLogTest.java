@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -432,6 +433,22 @@ class BatchLogTest {
       assertThat(count(store, Table.FLOWS)).isEqualTo(10);
       store.append(flows(100, 50_000));
       assertThat(count(store, Table.FLOWS)).isEqualTo(50_010);
+    }
+  }
+
+  @Test
+  void aPositionIsTheLastOneWhereverItsBatchIs() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      assertThat(store.position("source")).isEmpty();
+      int first = 0;
+      int batch = 0;
+      // The large ones pass the batch log by.
+      for (int rows : List.of(10, 10, 50_000, 50_000, 10)) {
+        store.append(numbered(batch, first, rows));
+        first += rows;
+        assertThat(store.positions(List.of("source", "other")))
+            .isEqualTo(Map.of("source", Integer.toString(batch++)));
+      }
     }
   }
 

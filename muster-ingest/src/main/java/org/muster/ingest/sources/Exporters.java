@@ -36,6 +36,7 @@ public final class Exporters {
 
   private static final int MOST_HOSTS = 10_000;
   private static final int MOST_ENDED = 1_000;
+  private static final Pattern ENDS_AN_ADDRESS = Pattern.compile("(\\d{1,3}\\.){3}$|:\\p{XDigit}*:$");
   private static final Pattern LAST_NUMBER = Pattern.compile("(.*?)(\\d{1,18}+)(\\D*+)");
 
   /**
@@ -106,10 +107,13 @@ public final class Exporters {
               mayBeNew &= part.records + part.quoted > 0;
               SenderRecord named =
                   host.isEmpty() ? null : find(new Name(delivery.address(), host), whole, mayBeNew);
+              SenderRecord writer = named == null ? whole : named;
+              if (watchesLogs && part.records > 0 && writer.isNew()) {
+                succeedLowerNumber(writer, whole, now);
+              }
               if (named != null) {
                 change(whole, now, each -> each.count(part, way, now));
               }
-              SenderRecord writer = named == null ? whole : named;
               if (writer.isCutOff()) {
                 disconnect(writer.connection());
               }
@@ -134,24 +138,23 @@ public final class Exporters {
       known = new SenderRecord(name, whole == null ? ++numbered : 0, whole, ticker, clock);
       senders.put(name, known);
       hosts += whole == null ? 0 : 1;
-      if (whole == null && watchesLogs) {
-        succeedLowerNumber(known);
-      }
     }
     return known;
   }
 
-  private void succeedLowerNumber(SenderRecord log) {
+  /** Has a new sender go on from its namesake in the log with the number before, if there is one. */
+  private void succeedLowerNumber(SenderRecord writer, SenderRecord log, long now) {
     Matcher name = LAST_NUMBER.matcher(log.name.address());
-    if (!name.matches()) {
+    if (!name.matches() || ENDS_AN_ADDRESS.matcher(name.group(1)).find()) {
       return;
     }
-    long now = ticker.read();
     String lower = Long.toString(Long.parseLong(name.group(2)) - 1);
     for (String number : List.of(lower, Strings.padStart(lower, name.group(2).length(), '0'))) {
-      SenderRecord before = senders.get(new Name(name.group(1) + number + name.group(3), ""));
-      if (before != null) {
-        change(before, now, each -> each.mayGoOnAs(log, now));
+      String former = name.group(1) + number + name.group(3);
+      SenderRecord before = senders.get(new Name(former, writer.name.host()));
+      SenderRecord itsLog = senders.get(new Name(former, ""));
+      if (before != null && itsLog != null && writer.goOnFrom(before, now) && log.isNew()) {
+        var _ = log.goOnFrom(itsLog, now);
       }
     }
   }

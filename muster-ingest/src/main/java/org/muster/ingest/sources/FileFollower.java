@@ -99,6 +99,8 @@ final class FileFollower implements Closeable {
   /** That of a last line without its newline, which cannot be stored as it is. */
   private volatile List<Gap> gapOfLastLine = List.of();
 
+  private volatile List<Gap> gapOfFillings = List.of();
+
   /** That of the lines which may be going into a file that is out of reach. */
   private volatile List<Gap> gapOutOfReach = List.of();
 
@@ -278,7 +280,7 @@ final class FileFollower implements Closeable {
 
   /** Returns whether the file ends in lines that other options might make readable. */
   synchronized boolean endsMalformed() {
-    return history.position().hasMalformedFile() || !gapOfLastLine.isEmpty();
+    return history.position().hasMalformedFile() || !gapOfLastLine.isEmpty() || !gapOfFillings.isEmpty();
   }
 
   /** The time of the record that any unread lines follow; 0 if none is known. */
@@ -288,7 +290,7 @@ final class FileFollower implements Closeable {
 
   /** Returns at once. */
   List<Gap> unstoredGaps() {
-    return Stream.concat(gapOfLastLine.stream(), gapOutOfReach.stream()).toList();
+    return Stream.of(gapOfLastLine, gapOfFillings, gapOutOfReach).flatMap(List::stream).toList();
   }
 
   /**
@@ -427,6 +429,7 @@ final class FileFollower implements Closeable {
     FollowedFile last = current;
     current = null;
     committed = null;
+    gapOfFillings = List.of();
     movedTo = Path.of("");
     if (last != null) {
       last.close();
@@ -637,6 +640,7 @@ final class FileFollower implements Closeable {
     boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();
     FollowedFile.Batch batch = file.read(ending, history, status, writer);
+    gapOfFillings = file.waitingFillings();
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
       startOver();
       return true;

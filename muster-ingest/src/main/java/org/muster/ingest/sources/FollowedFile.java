@@ -105,14 +105,12 @@ final class FollowedFile implements Closeable {
         if (!records.isEmpty()) {
           records.add(reading.checkZone(records.removeLast()));
         }
-        // A last line that may yet grow must keep its number.
-        if (log().restSoFar() == null) {
+        if (!keepsNextNumber()) {
           readFillings(ending, records);
         }
         return new Batch(records, reading.takeOpenFlows(), true, delivery);
       }
-      long zeros = log().zerosBeforeLastLine();
-      holes.add(line.place().getOffset() - zeros, zeros);
+      holes.pass(line.place().getOffset(), log().zerosBeforeLastLine(), line.text());
       FileRecord record = line.record();
       if (line.place().getOffset() < gapsFrom) {
         var _ = reading.takeGaps(0);
@@ -128,10 +126,24 @@ final class FollowedFile implements Closeable {
           records.add(record);
         }
         rows += record.possibleRows().size();
+        progress.clearCutRecord();
         advance(line, record);
       }
     }
     return new Batch(records, reading.takeOpenFlows(), false, delivery);
+  }
+
+  /** A last line that has been stored, and may yet grow, must keep its number. */
+  private boolean keepsNextNumber() {
+    return progress.getCutRecord() != 0 && log().restSoFar() != null;
+  }
+
+  /** Returns the gap of any lines in holes that must wait for the last line's end. */
+  List<Gap> waitingFillings() throws IOException {
+    return keepsNextNumber() && holes.haveFillings(log())
+        ? List.of(new Gap(null, log().bornMillis(), log().writtenMillis(), GapCause.NOT_STORED, null).and(
+            Arrears.linesAfter(progress.getNewestMillis(), System.currentTimeMillis(), GapCause.NOT_STORED)))
+        : List.of();
   }
 
   private void readFillings(boolean ending, List<FileRecord> records) throws IOException {

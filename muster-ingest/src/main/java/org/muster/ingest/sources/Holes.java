@@ -1,5 +1,8 @@
 package org.muster.ingest.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +25,7 @@ final class Holes {
 
   private static final int MOST = 1_024;
   private static final int SHORTEST_BYTES = 16;
+  private static final String SHORTEST = "\0".repeat(SHORTEST_BYTES);
 
   /** Beyond this, only the beginning is watched, which moves on as it is filled. */
   private static final int WATCHED_BYTES = 4 << 20;
@@ -32,6 +36,7 @@ final class Holes {
   private final Deque<Hole> holes = new ArrayDeque<>();
   private long searchedAtNanos = System.nanoTime() - SEARCH_LASTS.toNanos();
   private boolean hasSearched;
+  private boolean haveFillings;
 
   /** Those after the last record are passed again. */
   Holes(FileProgress stored) {
@@ -44,7 +49,37 @@ final class Holes {
     return List.copyOf(holes);
   }
 
-  void add(long offset, long length) {
+  /**
+   * Notes the zeros before a line that begins at this offset, and those inside it. The line's
+   * beginning belongs to their hole, so that it is read whole once that is filled.
+   */
+  void pass(long offset, long zerosBefore, String line) {
+    int last = line.indexOf(SHORTEST) < 0 ? -1 : line.lastIndexOf("\0\0");
+    int inside = last < 0 ? 0 : line.substring(0, last + 2).getBytes(UTF_8).length;
+    add(offset - zerosBefore, zerosBefore + inside);
+  }
+
+  /** Returns whether any has a line that has not been taken. */
+  boolean haveFillings(OpenLog log) throws IOException {
+    if (!haveFillings && isSearchDue()) {
+      searchedAtNanos = System.nanoTime();
+      for (Hole hole : holes) {
+        haveFillings |= Bytes.contains(bytesOf(hole, log), (byte) '\n');
+      }
+    }
+    return haveFillings;
+  }
+
+  private boolean isSearchDue() {
+    return System.nanoTime() - searchedAtNanos >= SEARCH_LASTS.toNanos()
+        || holes.stream().mapToLong(Hole::getLength).sum() <= WATCHED_BYTES;
+  }
+
+  private static byte[] bytesOf(Hole hole, OpenLog log) throws IOException {
+    return log.readAgain(hole.getOffset(), (int) Math.min(hole.getLength(), WATCHED_BYTES));
+  }
+
+  private void add(long offset, long length) {
     if (length >= SHORTEST_BYTES) {
       holes.add(Hole.newBuilder().setOffset(offset).setLength(length).build());
     }
@@ -60,20 +95,18 @@ final class Holes {
    */
   List<Filling> takeFillings(OpenLog log, boolean isLast) throws IOException {
     boolean isDue =
-        isLast
-            || System.nanoTime() - searchedAtNanos >= SEARCH_LASTS.toNanos()
-            || holes.stream().mapToLong(Hole::getLength).sum() <= WATCHED_BYTES;
+        isLast || haveFillings || isSearchDue();
     if (holes.isEmpty() || !isDue || (log.isCompressed() && hasSearched)) {
       return List.of();
     }
     searchedAtNanos = System.nanoTime();
     hasSearched = true;
+    haveFillings = false;
     List<Filling> found = new ArrayList<>();
     List<Hole> before = all();
     holes.clear();
     for (Hole hole : before) {
-      int length = (int) Math.min(hole.getLength(), WATCHED_BYTES);
-      search(hole, log.readAgain(hole.getOffset(), length), found);
+      search(hole, bytesOf(hole, log), found);
     }
     return found;
   }
@@ -86,14 +119,14 @@ final class Holes {
     LineReader lines = new LineReader(new ByteArrayInputStream(bytes));
     long offset = hole.getOffset();
     for (String text = lines.next(); text != null; text = lines.next()) {
-      add(offset, lines.zerosBeforeLast());
+      pass(offset + lines.zerosBeforeLast(), lines.zerosBeforeLast(), text);
       found.add(new Filling(offset + lines.zerosBeforeLast(), text, false));
       offset = hole.getOffset() + lines.offset();
     }
     long left = hole.getLength() - lines.offset();
     String piece = lines.rest();
     if (piece != null && bytes.length == hole.getLength() && bytes[bytes.length - 1] != 0) {
-      add(offset, lines.zerosBeforeLast());
+      pass(offset + lines.zerosBeforeLast(), lines.zerosBeforeLast(), piece);
       found.add(new Filling(offset + lines.zerosBeforeLast(), piece, true));
     } else {
       add(offset, left);

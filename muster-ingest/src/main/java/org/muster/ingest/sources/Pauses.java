@@ -35,6 +35,16 @@ final class Pauses {
   /** For how long its address had been sending when it began. */
   private long quietBefore;
 
+  Pauses copy() {
+    Pauses copy = new Pauses();
+    copy.longest.addAll(longest);
+    copy.bursts = bursts;
+    copy.usual = usual;
+    copy.span = span;
+    copy.quietBefore = quietBefore;
+    return copy;
+  }
+
   /** Says that a host gives its first record, at an address that has these pauses. */
   void beginAfter(Pauses ofAddress) {
     quietBefore = ofAddress.span;

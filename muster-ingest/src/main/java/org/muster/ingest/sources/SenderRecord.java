@@ -25,7 +25,7 @@ final class SenderRecord {
 
   private static final int QUOTED_LINES_TO_JUDGE = 5;
 
-  /** Older records that follow each other closely are a backfill, and show no habit. */
+  /** Only older records can be a backfill, which shows no habit. */
   private static final long BACKFILL_MILLIS = Duration.ofMinutes(20).toMillis();
 
   /** A log's last lines may be read so long after the first of the log that has taken its place. */
@@ -64,7 +64,7 @@ final class SenderRecord {
   /** For a host, the record of its address. */
   private final @Nullable SenderRecord whole;
 
-  private final Pauses pauses = new Pauses();
+  private Pauses pauses = new Pauses();
   private final SenderClock clock = new SenderClock();
   private Way way = Way.BACKLOG;
 
@@ -76,6 +76,11 @@ final class SenderRecord {
 
   /** When its last burst began. */
   private long heardMillis;
+
+  /** By its own clock, the newest record of that burst's first delivery, and the least of those. */
+  private long burstMillis;
+
+  private long oldestBurstMillis = Long.MAX_VALUE;
 
   /** It was silent when the peer stopped, and has sent nothing since. */
   private boolean wasSilent;
@@ -89,7 +94,7 @@ final class SenderRecord {
   /** Since when it may have written into a connection that is dead; or else 0. */
   private long cutOffMillis;
 
-  /** The log with the next number, if this one has given no record since that began. */
+  /** Itself in the log with the next number, if this one has given no record since that began. */
   private @Nullable SenderRecord successor;
 
   private long succeededAt;
@@ -184,36 +189,32 @@ final class SenderRecord {
   }
 
   private boolean isSilent(long now) {
-    if (isRetired()) {
+    long silence = now - lastRecord;
+    return successor == null
+        && (wasSilent
+            || (silence > SHORTEST_SILENCE.toNanos()
+                && pauses.areLearned()
+                && silence > PAUSES_TO_SILENCE * usualPause()
+                && (whole == null || pauses.areSteady())));
+  }
+
+  boolean isNew() {
+    return records == 0 && !pauses.haveBegun();
+  }
+
+  /**
+   * Takes over the habits of the same sender in the log before, as {@code fw-8} does from 7. One
+   * that has fallen silent has no successor, since a newcomer does not make up for it.
+   */
+  boolean goOnFrom(SenderRecord before, long now) {
+    if (before.successor != null || before.isSilent(now)) {
       return false;
     }
-    SenderRecord next = lastSuccessor();
-    long silence = now - (next == null ? lastRecord : Math.max(lastRecord, next.lastRecord));
-    return wasSilent
-        || (silence > SHORTEST_SILENCE.toNanos()
-            && pauses.areLearned()
-            && silence > PAUSES_TO_SILENCE * usualPause()
-            && (whole == null || pauses.areSteady()));
-  }
-
-  /** Says that a log has begun which may go on from this one, as {@code fw-8} does from 7. */
-  void mayGoOnAs(SenderRecord next, long now) {
-    successor = next;
-    succeededAt = now;
-    wasSilent = false;
-  }
-
-  /** A log stands for its successors until the pauses of one of them are known. */
-  private @Nullable SenderRecord lastSuccessor() {
-    while (successor != null && !successor.pauses.areLearned() && successor.successor != null) {
-      successor = successor.successor;
-    }
-    return successor;
-  }
-
-  private boolean isRetired() {
-    SenderRecord next = lastSuccessor();
-    return whole != null ? whole.successor != null : next != null && next.pauses.areLearned();
+    pauses = before.pauses.copy();
+    lastBurst = before.lastBurst;
+    before.successor = this;
+    before.succeededAt = now;
+    return true;
   }
 
   /** A host pauses whenever its address does, which may have been watched for longer. */
@@ -243,17 +244,23 @@ final class SenderRecord {
       return;
     }
     if (successor != null && now - succeededAt > HANDOVER) {
+      // They are two senders after all. A silence that is being shown must not vanish.
+      successor.pauses = successor.isSilent(now) ? successor.pauses : new Pauses();
       successor = null;
     }
-    if (by == Way.BACKLOG || (by == Way.SHIPPED && goesOnWithABackfill(part, now))) {
+    if (by == Way.BACKLOG) {
       lastBurst = now;
     } else if (now - lastBurst >= SECOND || !pauses.haveBegun()) {
       if (whole != null && !pauses.haveBegun()) {
         pauses.beginAfter(whole.pauses);
       }
       heardMillis = wall.millis();
-      pauses.noteBurst(now - lastBurst, now, heardMillis);
+      if (by != Way.SHIPPED || !goesOnWithABackfill(part, now)) {
+        pauses.noteBurst(now - lastBurst, now, heardMillis);
+      }
       lastBurst = now;
+      burstMillis = part.lastMillis;
+      oldestBurstMillis = part.hasTimes() ? Math.min(oldestBurstMillis, burstMillis) : oldestBurstMillis;
     }
     turnMinute(now);
     inThisMinute += part.records;
@@ -263,13 +270,15 @@ final class SenderRecord {
     quotedLines = 0;
   }
 
+  /** A live sender's times go on as the clock does, however late. A backfill's race, or go back. */
   private boolean goesOnWithABackfill(Delivery.Part part, long now) {
+    long elapsedMillis = Duration.ofNanos(now - lastBurst).toMillis();
     return pauses.haveBegun()
         && !pauses.areLearned()
         && now - lastRecord < MINUTE
         && part.hasTimes()
         && wall.millis() - part.lastMillis > BACKFILL_MILLIS
-        && !clock.isWrong();
+        && (part.lastMillis - 2 * elapsedMillis > burstMillis || part.lastMillis < oldestBurstMillis);
   }
 
   /** Judges records that are this very sender's. Count them first. */
@@ -364,7 +373,7 @@ final class SenderRecord {
   }
 
   boolean isWorthSaving() {
-    return (pauses.areLearned() && !isRetired()) || mayOweAGap();
+    return (pauses.areLearned() && successor == null) || mayOweAGap();
   }
 
   SavedExporters.Exporter save() {

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
@@ -82,6 +83,66 @@ class SenderRecordTest {
     second += HOUR / 2;
     assertThat(senders.gaps()).isEmpty();
     assertThat(senders.trouble()).isEmpty();
+  }
+
+  @Test
+  void norIsOneThatShipsItsNewestFirst() {
+    for (; second < 120; second++) {
+      deliver("token", "fw", Way.SHIPPED, -12_000L * (second + 1));
+    }
+    second += HOUR / 2;
+    assertThat(senders.gaps()).isEmpty();
+  }
+
+  @Test
+  void aLiveTokenWhoseRecordsAreUnevenlyLateIsMissed() {
+    for (; second < 120; second += 3) {
+      deliver("token", "", Way.SHIPPED, second - (second % 2 == 0 ? 1_500 : 2_400));
+    }
+    second += 200;
+    assertThat(senders.gaps()).map(Gap::cause).containsExactly(GapCause.SILENT_SENDER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fw%d.log, 200, '', ''",
+    "fw%d.log, 200, fw, fw",
+    "fw%d.log, 0, border, printer",
+    "10.0.0.%d.log, 0, '', ''"
+  })
+  void aNewDeviceWithTheNextNumberHidesNoDeadOne(String name, int pause, String dead, String next) {
+    senders.watchAnyNumber();
+    for (; second < 100; second++) {
+      deliver(name.formatted(1), dead, Way.WRITTEN, second);
+    }
+    for (second += pause; second < 600; second++) {
+      deliver(name.formatted(2), next, Way.WRITTEN, second);
+    }
+    assertThat(senders.trouble().orElse("")).contains(name.formatted(1));
+  }
+
+  @Test
+  void aHostThatDoesNotGoOnInTheNextLogIsMissed() {
+    senders.watchAnyNumber();
+    for (; second < 600; second++) {
+      deliver("all-" + second / 300, "east", Way.WRITTEN, second);
+      if (second < 290) {
+        deliver("all-0", "west", Way.WRITTEN, second);
+      }
+    }
+    assertThat(senders.trouble().orElse("")).contains("west").doesNotContain("more");
+  }
+
+  @Test
+  void aQuietDeviceDoesNotKeepTheHabitsOfItsNeighbour() {
+    senders.watchAnyNumber();
+    for (; second < 600; second++) {
+      deliver("fw1.log", "", Way.WRITTEN, second);
+      if (second == 100) {
+        deliver("fw2.log", "", Way.WRITTEN, second);
+      }
+    }
+    assertThat(senders.gaps()).isEmpty();
   }
 
   @Test

@@ -257,6 +257,45 @@ class UnusualLogsTest {
     assertThat(store.head().heldRecords()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHoleIsFilledWhileTheLastLineLacksItsNewline(boolean isStored) throws Exception {
+    List<byte[]> places = Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(6).toList();
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      fill(writer, places, 0, 1, 3, 4, 5);
+      writer.setLength(writer.length() - 1);
+      try (FileFollower follower = follow(dated(live))) {
+        assertThat(!isStored || follower.takeLastLine()).isTrue();
+        fill(writer, places, 2);
+        ChangedFilesTest.drain(follower);
+        assertThat(follower.takeLastLine()).isTrue();
+        assertNothingIsLost(follower);
+        assertThat(FirewallLog.stored(store)).hasSize(isStored ? 50 : 60);
+        fill(writer, places, 5);
+        ChangedFilesTest.drain(follower);
+        assertThat(follower.unstoredGaps()).isEmpty();
+      }
+    }
+    assertEachIsStoredOnce();
+  }
+
+  @Test
+  void aHoleBeginsInsideALine() throws Exception {
+    List<byte[]> places = Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(6).toList();
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      fill(writer, places, 0, 1);
+      writer.write(places.get(2), 0, 30);
+      fill(writer, places, 4, 5);
+      try (FileFollower follower = follow(dated(live))) {
+        fill(writer, places, 3);
+        ChangedFilesTest.drain(follower);
+        fill(writer, places, 2);
+        ChangedFilesTest.drain(follower);
+      }
+    }
+    assertEachIsStoredOnce();
+  }
+
   @Test
   void aPlaceAtTheVeryBeginningIsFilledLast() throws Exception {
     List<byte[]> places = Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(3).toList();
