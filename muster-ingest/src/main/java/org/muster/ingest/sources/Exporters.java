@@ -36,7 +36,8 @@ public final class Exporters {
 
   private static final int MOST_HOSTS = 10_000;
   private static final int MOST_ENDED = 1_000;
-  private static final Pattern ENDS_AN_ADDRESS = Pattern.compile("(\\d{1,3}\\.){3}$|:\\p{XDigit}*:$");
+  private static final Pattern ENDS_AN_ADDRESS =
+      Pattern.compile("(\\d{1,3}\\.){3}$|:\\p{XDigit}*:$");
   private static final Pattern LAST_NUMBER = Pattern.compile("(.*?)(\\d{1,18}+)(\\D*+)");
 
   /**
@@ -142,7 +143,9 @@ public final class Exporters {
     return known;
   }
 
-  /** Has a new sender go on from its namesake in the log with the number before, if there is one. */
+  /**
+   * Has a new sender go on from its namesake in the log with the number before, if there is one.
+   */
   private void succeedLowerNumber(SenderRecord writer, SenderRecord log, long now) {
     Matcher name = LAST_NUMBER.matcher(log.name.address());
     if (!name.matches() || ENDS_AN_ADDRESS.matcher(name.group(1)).find()) {

@@ -280,7 +280,9 @@ final class FileFollower implements Closeable {
 
   /** Returns whether the file ends in lines that other options might make readable. */
   synchronized boolean endsMalformed() {
-    return history.position().hasMalformedFile() || !gapOfLastLine.isEmpty() || !gapOfFillings.isEmpty();
+    return history.position().hasMalformedFile()
+        || !gapOfLastLine.isEmpty()
+        || !gapOfFillings.isEmpty();
   }
 
   /** The time of the record that any unread lines follow; 0 if none is known. */
@@ -887,7 +889,9 @@ final class FileFollower implements Closeable {
   /** Sees that a finished file is found again, should a writer add to it. */
   private void keep(OpenLog log, List<Rotated> rotated) throws IOException {
     Optional<Path> path =
-        log.isCompressed() ? Optional.of(log.path()) : left.keep(log.inode(), log.isStillAt(log.path()) ? log.path() : movedTo, true);
+        log.isCompressed()
+            ? Optional.of(log.path())
+            : left.keep(log.inode(), log.isStillAt(log.path()) ? log.path() : movedTo, true);
     if (Rotations.startingWith(log.start().fingerprint(), rotated).isEmpty()) {
       path.filter(name -> !LeftFiles.isDeleted(name)).ifPresent(history::noteStray);
     }

@@ -141,8 +141,13 @@ final class FollowedFile implements Closeable {
   /** Returns the gap of any lines in holes that must wait for the last line's end. */
   List<Gap> waitingFillings() throws IOException {
     return keepsNextNumber() && holes.haveFillings(log())
-        ? List.of(new Gap(null, log().bornMillis(), log().writtenMillis(), GapCause.NOT_STORED, null).and(
-            Arrears.linesAfter(progress.getNewestMillis(), System.currentTimeMillis(), GapCause.NOT_STORED)))
+        ? List.of(
+            new Gap(null, log().bornMillis(), log().writtenMillis(), GapCause.NOT_STORED, null)
+                .and(
+                    Arrears.linesAfter(
+                        progress.getNewestMillis(),
+                        System.currentTimeMillis(),
+                        GapCause.NOT_STORED)))
         : List.of();
   }
 

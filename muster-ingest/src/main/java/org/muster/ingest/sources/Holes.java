@@ -94,8 +94,7 @@ final class Holes {
    * @param isLast the file will not be looked at again
    */
   List<Filling> takeFillings(OpenLog log, boolean isLast) throws IOException {
-    boolean isDue =
-        isLast || haveFillings || isSearchDue();
+    boolean isDue = isLast || haveFillings || isSearchDue();
     if (holes.isEmpty() || !isDue || (log.isCompressed() && hasSearched)) {
       return List.of();
     }

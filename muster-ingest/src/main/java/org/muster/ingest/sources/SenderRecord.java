@@ -260,7 +260,8 @@ final class SenderRecord {
       }
       lastBurst = now;
       burstMillis = part.lastMillis;
-      oldestBurstMillis = part.hasTimes() ? Math.min(oldestBurstMillis, burstMillis) : oldestBurstMillis;
+      oldestBurstMillis =
+          part.hasTimes() ? Math.min(oldestBurstMillis, burstMillis) : oldestBurstMillis;
     }
     turnMinute(now);
     inThisMinute += part.records;
@@ -278,7 +279,8 @@ final class SenderRecord {
         && now - lastRecord < MINUTE
         && part.hasTimes()
         && wall.millis() - part.lastMillis > BACKFILL_MILLIS
-        && (part.lastMillis - 2 * elapsedMillis > burstMillis || part.lastMillis < oldestBurstMillis);
+        && (part.lastMillis - 2 * elapsedMillis > burstMillis
+            || part.lastMillis < oldestBurstMillis);
   }
 
   /** Judges records that are this very sender's. Count them first. */

@@ -223,7 +223,8 @@ public final class BatchLog implements Closeable {
   }
 
   /** As {@link Ledger#positions}, with these batches. */
-  public Map<String, String> positions(Collection<String> sources) throws SQLException, IOException {
+  public Map<String, String> positions(Collection<String> sources)
+      throws SQLException, IOException {
     return hasBegun || sources.stream().anyMatch(name -> name.startsWith(Bookmark.INTACT))
         ? withLinesInLedger(() -> ledger.positions(sources))
         : positions.of(sources);

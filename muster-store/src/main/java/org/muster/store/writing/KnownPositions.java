@@ -54,7 +54,9 @@ final class KnownPositions {
   Map<String, String> of(Collection<String> sources) throws SQLException {
     Map<String, Optional<String>> known = new HashMap<>(inLedger.getAllPresent(sources));
     List<String> unknown =
-        sources.stream().filter(each -> !logged.containsKey(each) && !known.containsKey(each)).toList();
+        sources.stream()
+            .filter(each -> !logged.containsKey(each) && !known.containsKey(each))
+            .toList();
     if (!unknown.isEmpty()) {
       Map<String, String> stored = ledger.positions(unknown);
       unknown.forEach(source -> known.put(source, Optional.ofNullable(stored.get(source))));
