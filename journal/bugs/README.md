@@ -870,6 +870,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
+- [A pattern of thousands of logs took minutes over one rotation](large-pattern-was-slow-over-a-rotation.md)
 - [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
 - [A reboot leaves a gap though it has lost nothing](reboot-leaves-a-needless-gap.md)
 - [An FTD's file of 0.4.0 is held when it is imported again](ftds-old-file-is-held.md)

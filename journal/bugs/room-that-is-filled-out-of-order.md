@@ -14,3 +14,10 @@ So they are also found after a restart, in the rotated file, and in its archive.
 **Test.** `UnusualLogsTest.aLaterPlaceInTheRoomIsFilledBeforeAnEarlierOne`, which was expected to fail, and `placesThatWerePassedAreFilledInAnyOrder`. Its four cases failed before.
 
 **Cost.** None for a log without holes. Otherwise each look reads them, or every ten seconds if they have over 4 MB. Only the last 1,024 are watched, and the first 4 MB of each. If the file is imported later, the lines after a filled hole may be held as repeats.
+
+**Attempt to break it.** A model tester found two holes that were not read, at fb0c3165d.
+
+- None was read while the last line lacked its newline, and there was no gap. Now they wait only if that line has been stored, since it must keep its number, and are the gap `not_stored` meanwhile. Reserving the number was not tried: a batch's numbers are taken to follow each other.
+- A hole that began inside a line was not watched, so 25 of 100 lines lay in a gap of one record. The hole now includes that line's beginning. The `malformed` gap of the torn line stays, and a line whose end was written first is lost in it.
+
+`aHoleIsFilledWhileTheLastLineLacksItsNewline` and `aHoleBeginsInsideALine` failed before. Each line is now searched once more for zeros.
