@@ -219,6 +219,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A stray record or another log silenced `partial_window`](partial-window-was-silenced.md)
 - [Parquet's unmarked text was stored with escapes](parquet-text-had-escapes.md)
 - [A connection that was reported as open was in no answer](open-connection-is-in-no-answer.md)
+- [An open connection's bytes are in no sum until it ends](open-connections-bytes-come-late.md)
 - [One lying member changed a large answer 15 times in 16](one-liar-changed-large-answers.md)
 - [One old gap began and ended at every tick](old-gap-began-and-ended-at-every-tick.md)
 - [In a scope of two, the other site could change the asker's rows](nobody-checked-a-scope-of-two.md)
@@ -712,6 +713,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
 - [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
+- [Three checkers with failing engines stopped a step for good](failing-checkers-stopped-a-step.md)
+- [A root that stalls costs the answer](stalling-root-cost-the-answer.md)
+- [A burst that is slow at every site names a sound one `late`](burst-names-a-sound-site-late.md)
 - [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
 - [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
 - [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)

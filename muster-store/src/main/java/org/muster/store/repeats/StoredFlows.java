@@ -2,17 +2,20 @@ package org.muster.store.repeats;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
 import org.muster.store.batches.Origin;
 import org.muster.store.database.Database;
 import org.muster.store.database.Sql;
@@ -21,28 +24,43 @@ import org.muster.store.segments.Period;
 import org.muster.store.segments.Restriction;
 import org.muster.store.writing.Transaction;
 
-/** Finds stored flows by their values, whichever source and format they came by. */
+/**
+ * The stored rows that have some flows' addresses, ports and protocol, and begin near their starts,
+ * whichever source and format they came by. The transaction's own are not among them.
+ */
 public final class StoredFlows {
-  /** Has the addresses, ports and protocol of the flow that was sought. */
+  /** Of its flow, only the ends, the times and the counts are the row's. */
   public record Found(Flow flow, long batch) {}
 
-  private StoredFlows() {}
+  /** A flow's addresses, and one number for both its ports and its protocol. */
+  public record Ends(IpAddress source, IpAddress destination, long ports) {
+    public static Ends of(Flow flow) {
+      long ports =
+          65_536L * requireNonNullElse(flow.sourcePort(), 0)
+              + requireNonNullElse(flow.destinationPort(), 0);
+      return new Ends(flow.source(), flow.destination(), 65_536 * ports + flow.protocol());
+    }
+  }
+
+  private final Range<Long> shiftMillis;
+  private final Map<Ends, NavigableMap<Long, List<Found>>> byStart = new HashMap<>();
+
+  private StoredFlows(Range<Long> shiftMillis) {
+    this.shiftMillis = shiftMillis;
+  }
 
   /**
-   * Returns the rows with each flow's addresses, ports and protocol that begin near its start, by
-   * that flow's index. The transaction's own are not among them.
-   *
    * @param starts cover the flows' starts. Only the rows near these are read
    * @param shiftMillis how much later than a flow a row may begin
    */
-  public static ListMultimap<Integer, Found> like(
+  public static StoredFlows like(
       Transaction transaction, List<Flow> flows, List<Range<Long>> starts, Range<Long> shiftMillis)
       throws SQLException {
-    return find(transaction, "true", flows, starts, shiftMillis);
+    return new StoredFlows(shiftMillis).read(transaction, "true", flows, starts);
   }
 
   /** The same, without the rows that one import has stored of one file. */
-  public static ListMultimap<Integer, Found> ofOtherFiles(
+  public static StoredFlows ofOtherFiles(
       Transaction transaction,
       Origin file,
       List<Flow> flows,
@@ -56,15 +74,33 @@ public final class StoredFlows {
             row -> row.getLong(1),
             file.importId(),
             file.source());
-    return find(transaction, "batch NOT IN " + Sql.numbers(own), flows, starts, shiftMillis);
+    return new StoredFlows(shiftMillis)
+        .read(transaction, "batch NOT IN " + Sql.numbers(own), flows, starts);
   }
 
-  private static ListMultimap<Integer, Found> find(
-      Transaction transaction,
-      String condition,
-      List<Flow> flows,
-      List<Range<Long>> starts,
-      Range<Long> shiftMillis)
+  /** Returns those that are like one of the flows. */
+  public Stream<Found> near(Flow flow) {
+    NavigableMap<Long, List<Found>> rows = byStart.get(Ends.of(flow));
+    long start = flow.timeMillis();
+    return rows == null
+        ? Stream.empty()
+        : rows
+            .subMap(
+                start + shiftMillis.lowerEndpoint(),
+                true,
+                start + shiftMillis.upperEndpoint(),
+                true)
+            .values()
+            .stream()
+            .flatMap(List::stream);
+  }
+
+  public Stream<Found> all() {
+    return byStart.values().stream().flatMap(rows -> rows.values().stream()).flatMap(List::stream);
+  }
+
+  private StoredFlows read(
+      Transaction transaction, String condition, List<Flow> flows, List<Range<Long>> starts)
       throws SQLException {
     TableReader reader = TableReader.ofWriter(transaction.connection(), transaction.before());
     List<String> parts = new ArrayList<>();
@@ -72,59 +108,52 @@ public final class StoredFlows {
     for (Range<Long> range : starts) {
       long from = Math.max(readUntil, range.lowerEndpoint() + shiftMillis.lowerEndpoint());
       readUntil = range.upperEndpoint() + shiftMillis.upperEndpoint() + 1;
-      Period period = new Period(from * 1_000, readUntil * 1_000);
-      parts.add(
-          "FROM "
-              + reader.rows(Table.FLOWS, new Restriction(period, null))
-              + " WHERE "
-              + condition);
+      Restriction period = new Restriction(new Period(from * 1_000, readUntil * 1_000), null);
+      parts.add("FROM " + reader.rows(Table.FLOWS, period) + " WHERE " + condition);
     }
     String stored = TableReader.balancedUnion(parts);
-    ListMultimap<Integer, Found> found = ArrayListMultimap.create();
     // Passing the flows costs more than this.
-    if (Database.number(transaction.connection(), "SELECT 1 FROM (" + stored + ") LIMIT 1")
-        .isEmpty()) {
-      return found;
+    String any = "SELECT 1 FROM (" + stored + ") LIMIT 1";
+    if (Database.number(transaction.connection(), any).isEmpty()) {
+      return this;
     }
+    // Each row must be found once, though a flood has the same ends again and again.
+    Map<Ends, Flow> distinct = new HashMap<>();
+    flows.forEach(flow -> distinct.putIfAbsent(Ends.of(flow), flow));
+    List<Flow> sought = List.copyOf(distinct.values());
     String sql =
         """
         SELECT place, epoch_ms(ts), duration_ms, packets, bytes, batch FROM (%s) AS stored
         JOIN (SELECT unnest($1::UBIGINT[]) AS a, unnest($2::UBIGINT[]) AS b,
             unnest($3::UBIGINT[]) AS c, unnest($4::UBIGINT[]) AS d, unnest($5::BIGINT[]) AS ports,
-            unnest($6::BIGINT[]) AS start, unnest(range(%d)) AS place) AS sought
+            unnest(range(%d)) AS place) AS sought
           ON src_ip_low = b AND dst_ip_low = d AND src_ip_high = a AND dst_ip_high = c
-            AND (coalesce(src_port, 0)::BIGINT * 65536 + coalesce(dst_port, 0)) * 65536 + proto = ports
-        WHERE epoch_ms(ts) - start BETWEEN %d AND %d"""
-            .formatted(
-                stored, flows.size(), shiftMillis.lowerEndpoint(), shiftMillis.upperEndpoint());
+            AND (coalesce(src_port, 0)::BIGINT * 65536 + coalesce(dst_port, 0)) * 65536 + proto = ports"""
+            .formatted(stored, sought.size());
     Sql.list(
             transaction.connection(),
             sql,
             row -> {
               Long duration = Sql.nullableLong(row, "duration_ms");
               Flow flow =
-                  flows
+                  sought
                       .get(row.getInt(1))
                       .during(row.getLong(2), duration == null ? null : Flow.duration(duration))
                       .withCounts(row.getLong(4), row.getLong(5));
-              return Map.entry(row.getInt(1), new Found(flow, row.getLong(6)));
+              return new Found(flow, row.getLong(6));
             },
-            listOf(flows, flow -> Long.toUnsignedString(flow.source().high())),
-            listOf(flows, flow -> Long.toUnsignedString(flow.source().low())),
-            listOf(flows, flow -> Long.toUnsignedString(flow.destination().high())),
-            listOf(flows, flow -> Long.toUnsignedString(flow.destination().low())),
-            listOf(flows, StoredFlows::portsOf),
-            listOf(flows, Flow::timeMillis))
-        .forEach(each -> found.put(each.getKey(), each.getValue()));
-    return found;
-  }
-
-  /** Returns one number for both ports and the protocol. */
-  public static long portsOf(Flow flow) {
-    long ports =
-        65_536L * requireNonNullElse(flow.sourcePort(), 0)
-            + requireNonNullElse(flow.destinationPort(), 0);
-    return 65_536 * ports + flow.protocol();
+            listOf(sought, flow -> Long.toUnsignedString(flow.source().high())),
+            listOf(sought, flow -> Long.toUnsignedString(flow.source().low())),
+            listOf(sought, flow -> Long.toUnsignedString(flow.destination().high())),
+            listOf(sought, flow -> Long.toUnsignedString(flow.destination().low())),
+            listOf(sought, flow -> Ends.of(flow).ports()))
+        .forEach(
+            found ->
+                byStart
+                    .computeIfAbsent(Ends.of(found.flow()), _ -> new TreeMap<>())
+                    .computeIfAbsent(found.flow().timeMillis(), _ -> new ArrayList<>(1))
+                    .add(found));
+    return this;
   }
 
   /** DuckDB parses a list's text far faster than its driver converts an array. */
