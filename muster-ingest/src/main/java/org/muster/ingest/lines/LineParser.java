@@ -30,7 +30,8 @@ public abstract class LineParser {
   private static final Pattern REPEATS =
       Pattern.compile("message repeated (\\d{1,9}) times: \\[ ?");
 
-  private static final CharMatcher CONTROL = CharMatcher.inRange('\1', '\b').or(CharMatcher.inRange('\16', '\37'));
+  private static final CharMatcher CONTROL =
+      CharMatcher.inRange('\1', '\b').or(CharMatcher.inRange('\16', '\37'));
 
   private SenderMemory memory = new SenderMemory();
 

@@ -3,7 +3,9 @@ package org.muster.ingest.lines;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Knows the lines in which logging daemons say that they have left out what may be a firewall's. */
+/**
+ * Knows the lines in which logging daemons say that they have left out what may be a firewall's.
+ */
 final class LossNotices {
   /** The programs that write a firewall's messages by way of the local socket. */
   private static final String LOGGERS = "(?:ulogd|filterlog)";
@@ -29,7 +31,9 @@ final class LossNotices {
                   "Suppressed \\d++ messages from \\S*" + LOGGERS),
               of(
                   "syslog-ng",
-                  "dropping (?:message|disk queue)", "[Mm]essage\\(s\\) dropped", "some messages will be lost"),
+                  "dropping (?:message|disk queue)",
+                  "[Mm]essage\\(s\\) dropped",
+                  "some messages will be lost"),
               of("syslogd", "dropped \\d++ message"),
               of("ulogd", "We are losing events")));
 
@@ -45,12 +49,15 @@ final class LossNotices {
 
   /** What rsyslog drops at the local socket is no firewall's, unless it names such a program. */
   private static String of(String program, String... messages) {
-    return " %s\\S*+ (?!.*imuxsock(?!.*%s)).*(?:%s)".formatted(program, LOGGERS, String.join("|", messages));
+    return " %s\\S*+ (?!.*imuxsock(?!.*%s)).*(?:%s)"
+        .formatted(program, LOGGERS, String.join("|", messages));
   }
 
   static boolean isOne(String line) {
     if (line.length() > LONGEST_NOTICE
-        || !(line.contains("syslog") || line.contains(" systemd-journal") || line.contains(" ulogd"))) {
+        || !(line.contains("syslog")
+            || line.contains(" systemd-journal")
+            || line.contains(" ulogd"))) {
       return false;
     }
     Matcher notice = NOTICE.matcher(line);

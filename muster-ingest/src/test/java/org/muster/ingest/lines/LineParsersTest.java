@@ -169,7 +169,8 @@ class LineParsersTest {
   })
   void syslogNgsRepeatsAreCountedUnderAnyTag(LogFormat format, String start) {
     Findings found = new Findings();
-    String notice = " Last message 'in:ether1 out:(none)' repeated 9 times, suppressed by syslog-ng on r";
+    String notice =
+        " Last message 'in:ether1 out:(none)' repeated 9 times, suppressed by syslog-ng on r";
     format.newParser("", Findings.OPTIONS).accept(start + notice, () -> "here", found);
     assertThat(found.problems).singleElement().asString().contains("repeats without their text");
   }

@@ -13,7 +13,6 @@ import com.google.common.net.InetAddresses;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.zip.DeflaterOutputStream;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -30,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -257,7 +257,9 @@ class SourcesTest {
       if (way.equals("datagram")) {
         send(packed.toByteArray());
       } else {
-        socket.getOutputStream().write((way.equals("frame") ? packed.size() + " " : "").getBytes(UTF_8));
+        socket
+            .getOutputStream()
+            .write((way.equals("frame") ? packed.size() + " " : "").getBytes(UTF_8));
         packed.writeTo(socket.getOutputStream());
       }
       await(() -> tally().malformedInAll() + tally().skipped() > 0);
