@@ -14,3 +14,6 @@ A log with such a report is woken. A listed name without a bookmark is owed one 
 **Test.** `UnusualLogsTest.aFilePassesUnderTheNameOfALogThatRests` and `aListedNameLosesAFileThatWasNeverOpened`.
 
 **Cost.** A listed file that is renamed within the pattern during a stop before its first turn leaves a needless gap.
+
+**Attempt to break it.** A model tester rotated a new name twice in a pause, and compressed its oldest file. All lines were stored, and there was the gap `unwatched`. That is [the rule for an archive whose original was never open](../unseen-writers.md), and stays:
+a writer that had gone on in the deleted original would have lost lines, and left the very same files.

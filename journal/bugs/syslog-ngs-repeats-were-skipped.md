@@ -19,3 +19,5 @@ Both scripts now show the gap, as do all six lossy ways among the tester's 24 of
 
 **Cost.** One more search for a fixed text in each firewall's line. A daemon does not say whose messages it has dropped, so such a gap may be needless.
 Compressed datagrams and streams are counted by their pieces between newlines: 63 and 5 for 30 messages.
+
+**Attempt to break it.** A model tester had `sudo` log the command `grep rsyslogd - discarding message`, which left a needless gap. The daemon's name must now be a tag, with its colon or as in RFC 5424.

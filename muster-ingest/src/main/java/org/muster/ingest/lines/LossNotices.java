@@ -49,7 +49,7 @@ final class LossNotices {
 
   /** What rsyslog drops at the local socket is no firewall's, unless it names such a program. */
   private static String of(String program, String... messages) {
-    return " %s\\S*+ (?!.*imuxsock(?!.*%s)).*(?:%s)"
+    return " %s\\S*(?::| [\\d-]++ -) (?!.*imuxsock(?!.*%s)).*(?:%s)"
         .formatted(program, LOGGERS, String.join("|", messages));
   }
 

@@ -121,6 +121,8 @@ class LossesTest {
     "'syslog-ng[7]: Multiple failures while sending message(s) to destination, message(s) dropped;', true",
     "'syslog-ng[7]: Error reading from disk-queue file, dropping disk queue;', true",
     "'syslog-ng[7]: Log statistics; dropped=''dst.tcp(d#0)=0''', false",
+    "'sudo: bob : COMMAND=/bin/grep rsyslogd - discarding message', false",
+    "'rsyslogd 7 - - imudp: 800 messages lost due to rate-limiting', true",
     "'syslogd[7]: dropped 12 messages to remote loghost', true",
     "'ulogd[7]: We are losing events, increasing buffer size to 425984', true",
     "'systemd-journald[7]: Forwarding to syslog missed 12 messages.', true",
