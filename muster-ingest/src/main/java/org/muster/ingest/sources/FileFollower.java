@@ -99,6 +99,8 @@ final class FileFollower implements Closeable {
   /** That of a last line without its newline, which cannot be stored as it is. */
   private volatile List<Gap> gapOfLastLine = List.of();
 
+  private volatile List<Gap> gapOfFillings = List.of();
+
   /** That of the lines which may be going into a file that is out of reach. */
   private volatile List<Gap> gapOutOfReach = List.of();
 
@@ -278,7 +280,9 @@ final class FileFollower implements Closeable {
 
   /** Returns whether the file ends in lines that other options might make readable. */
   synchronized boolean endsMalformed() {
-    return history.position().hasMalformedFile() || !gapOfLastLine.isEmpty();
+    return history.position().hasMalformedFile()
+        || !gapOfLastLine.isEmpty()
+        || !gapOfFillings.isEmpty();
   }
 
   /** The time of the record that any unread lines follow; 0 if none is known. */
@@ -288,7 +292,7 @@ final class FileFollower implements Closeable {
 
   /** Returns at once. */
   List<Gap> unstoredGaps() {
-    return Stream.concat(gapOfLastLine.stream(), gapOutOfReach.stream()).toList();
+    return Stream.of(gapOfLastLine, gapOfFillings, gapOutOfReach).flatMap(List::stream).toList();
   }
 
   /**
@@ -427,6 +431,7 @@ final class FileFollower implements Closeable {
     FollowedFile last = current;
     current = null;
     committed = null;
+    gapOfFillings = List.of();
     movedTo = Path.of("");
     if (last != null) {
       last.close();
@@ -637,6 +642,7 @@ final class FileFollower implements Closeable {
     boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();
     FollowedFile.Batch batch = file.read(ending, history, status, writer);
+    gapOfFillings = file.waitingFillings();
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
       startOver();
       return true;
@@ -687,7 +693,7 @@ final class FileFollower implements Closeable {
       return log.path();
     }
     Path last = movedTo;
-    movedTo = LeftFiles.find(log.inode(), last).orElse(log.path());
+    movedTo = LeftFiles.find(log.inode(), last, writable.placeOfRead()).orElse(log.path());
     Fingerprint own = log.start().fingerprint();
     if (!movedTo.equals(last)
         && !LeftFiles.isDeleted(movedTo)
@@ -883,7 +889,9 @@ final class FileFollower implements Closeable {
   /** Sees that a finished file is found again, should a writer add to it. */
   private void keep(OpenLog log, List<Rotated> rotated) throws IOException {
     Optional<Path> path =
-        log.isCompressed() ? Optional.of(log.path()) : left.keep(log.inode(), log.path(), true);
+        log.isCompressed()
+            ? Optional.of(log.path())
+            : left.keep(log.inode(), log.isStillAt(log.path()) ? log.path() : movedTo, true);
     if (Rotations.startingWith(log.start().fingerprint(), rotated).isEmpty()) {
       path.filter(name -> !LeftFiles.isDeleted(name)).ifPresent(history::noteStray);
     }
