@@ -63,3 +63,11 @@ In a crowded pact a holder that is truly starved is awaited like any other, for 
 
 - I expected the pauses to cause the backups. They cause the failovers. The backups came from engines and timers that were merely late.
 - I expected fewer repeats to mean fewer misses, as the entry on the full-size run does. Reducing again is a small part of a surge's processor time.
+
+## An attempt to break it
+
+A model tester put about 2,200 questions to seven real peers that were starved, paused or on thin links, beside e8344253d. No row was wrong, no step unchecked, and about as many were refused. With a starved peer, the slowest tenth took longer in two of five phases, and less in one.
+It showed that [honest roots got backups](bugs/stalling-root-cost-the-answer.md), which was undone. Two older faults stay, and have no test:
+
+- A join that takes 15.5 s was refused at a deadline of 20 s, after 7 to 15 backups. One long step looks like an engine that stands still, and such backups have no budget. The peers shared four cores, so this may not show on separate machines.
+- A scope of two outdated sites and a paused one, with a minimum coverage of 1, was once refused only at its deadline.

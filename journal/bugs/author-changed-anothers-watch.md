@@ -13,3 +13,5 @@
 **Test.** `TokenLimitsIT.whoeverSavedAQuestionCannotChangeAnothersWatchOfIt`.
 
 **Cost.** She cannot edit her own question while another watches it.
+
+**Attempt to break it.** A model tester's edits, restarts and deletions as the question's author were refused.

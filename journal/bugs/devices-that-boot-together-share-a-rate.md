@@ -14,3 +14,5 @@ Ports whose uptimes differ still lend nothing.
 **Test.** `SharedAddressTest.oneThatBootedWithAnotherDoesNotGetItsRateWithoutADoubt`, which was expected to fail.
 
 **Cost.** A version 9 device that does send its options from another port needs `one_device = true`, and its captures need `--one-device`.
+
+**Attempt to break it.** For a model tester, rates were lent as the manual says.

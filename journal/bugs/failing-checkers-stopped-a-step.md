@@ -18,3 +18,5 @@ Not counting a resignation in the vote was not built. A holder can make an hones
 **Cost.** With three such members, a step is checked four times.
 
 **Wrong guess.** The earlier sweep blamed expulsions, and this seed has eleven. Printing the root's trackers at its deadline showed the cause at once, where the frames had not.
+
+**Attempt to break it.** With three cell-mates unable to write, a model tester got 24 of 24 answers, with every step checked. That those sites resigned was not confirmed.

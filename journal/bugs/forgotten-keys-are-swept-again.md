@@ -15,3 +15,5 @@
 **Test.** `AlarmsTest.aLateRecordRepeatsNoAlarmWhoseKeyIsForgotten`, and on real processes `OwnWatchIT.aLateRecordAmongThousandsOfReportedOnesBringsOnlyItsOwnAlarm`.
 
 **Cost.** Such a sweep runs twice. One with over 100,000 rows or 8 MB, old and new together, is still `skipped`. If the store no longer has the snapshot, as after a restore, the remembered keys alone decide.
+
+**Attempt to break it.** For a model tester, 88 late or newly listed matches among 12,000 keys came once each, across a kill and an upgrade.

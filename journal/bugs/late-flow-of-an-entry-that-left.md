@@ -15,3 +15,5 @@
 **Test.** `AlarmsTest.anEntryThatHasLeftMatchesTheLateRecordsOfItsTimeAndNoLaterOnes`. The seeded runs now demand such matches too.
 
 **Cost.** For an hour after a list has changed, records from before that cost a past tick. One that comes later still is matched against the present list.
+
+**Attempt to break it.** For a model tester all ten late flows of departed entries were reported, across a kill, with no false alarm.

@@ -31,3 +31,5 @@ The other three questions apply `family` to an own entry, or compare its `maskle
 
 **Cost.** A site with such an entry does the join in DuckDB. With 300,000 records, 30,000 sources and 5,000 entries, a ranking with the test took 67 to 109 ms in place of 3 to 9, and a join of each record 44 to 63 ms in place of 2 to 5
 (medians of 15, three rounds alternately). Any other masking site reads its list once more for each version. An answer now shows which pseudonyms lie in an entry, and its size.
+
+**Attempt to break it.** A model tester broke the first form with casts, unions and `<<`. Another found 28 shapes over 14 entries equal to the sites' local answers, and seven probes could not tell listed hosts from others.

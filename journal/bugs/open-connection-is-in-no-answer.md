@@ -25,3 +25,5 @@ A start first waits ten seconds for its end, in the table `waiting_starts`. [An 
 With an ASA that sent 2,000 connections a second by syslog, a new peer of 750a7e07d used 0.43, 0.36 and 0.36 cores, against 0.22, 0.16 and 0.15 before, in turns on a busy machine. That one also looked up each end.
 
 **What stays.** A report whose time would be held is left out, and its connection's end is held. A report in a file that has no end of any connection keeps its time when that file is imported with `--replace`.
+
+**Attempt to break it.** A model tester got [wrong bytes from the first form](open-connections-bytes-come-late.md). With rows of no bytes, another found those scripts right, and erased addresses stayed out when starts and interim reports came again.

@@ -13,3 +13,5 @@
 **Cost.** At such a site, questions that read the store wait for the length of one purge.
 
 **Not explained.** In those runs the ranking itself now and then failed for lack of memory, though it was mostly answered. Once, before the fix, a peer gave no reply to `/v1/health`, and its log was not kept.
+
+**Attempt to break it.** For another model tester the rows left the disk in 51 s under questions and batches, and no batch waited over 2.1 s. Whether the pause ran was not shown. 20 of 101 questions were turned down, one because the database had been closed.
