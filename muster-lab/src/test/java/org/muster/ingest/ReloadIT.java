@@ -82,6 +82,7 @@ class ReloadIT {
   }
 
   @Test
+  @SuppressWarnings("InlineFormatString") // Its name tells what the text is.
   void aSenderThatIsNoLongerTrustedEndsAtItsNextMessage() throws Exception {
     for (String name : List.of("kept", "stolen")) {
       String make =

@@ -184,6 +184,7 @@ class ShellIT {
   }
 
   @Test
+  @SuppressWarnings("InlineFormatString") // Its name tells what the text is.
   void aFailedFetchOrAttachLeavesNoEarlierAnswerOrListInItsPlace() throws Exception {
     Path list = Files.writeString(home.resolve("iocs.txt"), "192.0.2.1\n");
     Path saved = home.resolve("saved.csv");

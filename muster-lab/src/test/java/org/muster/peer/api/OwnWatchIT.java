@@ -195,7 +195,8 @@ class OwnWatchIT {
             .toArray(String[]::new));
     watch(pact.site(0).client(), url() + "/hook");
     for (int round = 0; round < 3; round++) {
-      feed += "198.19.1.%d\n".formatted(round);
+      String longer = feed + "198.19.1.%d\n".formatted(round);
+      feed = longer;
       awaitAlarms(4_000 * (round + 1));
     }
     String around =

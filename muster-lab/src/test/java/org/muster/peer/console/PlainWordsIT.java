@@ -80,6 +80,7 @@ class PlainWordsIT {
   }
 
   @Test
+  @SuppressWarnings("InlineFormatString") // Its name tells what the text is.
   void aPivotKeepsARangeThatIsWrittenAsACast() throws IOException {
     String flow = "ts,src_ip,dst_ip,proto,packets,bytes\n%s,203.0.113.5,192.0.2.1,6,1,60\n";
     pact.site(0)

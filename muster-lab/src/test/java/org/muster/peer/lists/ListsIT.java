@@ -104,6 +104,7 @@ class ListsIT {
   }
 
   @Test
+  @SuppressWarnings("InlineFormatString") // Its name tells what the text is.
   void aReplayMakesTheListOfAnEarlierAnswerAgain() throws IOException {
     String ports =
         "SELECT src_ip, array_agg(DISTINCT dst_port) AS ports FROM flows GROUP BY 1 LIMIT 50";

@@ -41,7 +41,9 @@ import org.muster.protocol.verification.SignedAnswer;
 
 /** All that an answer says is signed, and holds when it is verified or built on. */
 class SignedAnswersIT {
+  @SuppressWarnings("TimeInStaticInitializer") // All of its tests share the records of that time.
   private static final Instant NOW = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+
   private static final String HEADER = "ts,src_ip,dst_ip,proto,packets,bytes\n";
   private static final String PAIRS =
       "SELECT DISTINCT src_ip, dst_ip FROM flows WHERE proto = 6 AND ts > now() - INTERVAL '8 hours' LIMIT 9";
@@ -135,6 +137,7 @@ class SignedAnswersIT {
 
   /** A release up to 0.4.0, or a dishonest asker, can have signed such a list. */
   @Test
+  @SuppressWarnings("InlineFormatString") // Its name tells what the text is.
   void theListOfAnEarlierAnswerIsComparedWithItsRows() throws Exception {
     String sql = "SELECT count(*) FROM flows JOIN muster_answer('%s') USING (src_ip)";
     Answer built = pact.site(0).client().ask(Question.of(sql.formatted(pairs.id())));
