@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Timestamps;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.lists.FileFeeds;
 import org.muster.peer.lists.NamedLists;
@@ -212,6 +213,25 @@ class AlarmsTest {
     settle(90 * SECOND);
 
     assertThat(events.values().toString()).doesNotContain(logs.flows.getLast().source());
+  }
+
+  @Test
+  @ExpectedFailure(value = "late-flow-of-an-entry-that-left", showing = "the late match")
+  void andThoughTheyAreOverAnHourLate() throws Exception {
+    startLocally();
+    feeds.put("one", target(1));
+    refresh("one");
+    passMinutes(5);
+    long listedAt = now - 60 * SECOND;
+    feeds.remove("one", target(1));
+    refresh("one");
+    passMinutes(75);
+    store("a", listedAt, target(1));
+    passMinutes(10);
+
+    assertThat(events.values().toString())
+        .as("the late match")
+        .contains(logs.flows.getLast().source());
   }
 
   /** This seed draws a local watch without a threshold. */

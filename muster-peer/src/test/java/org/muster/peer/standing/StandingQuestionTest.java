@@ -47,6 +47,7 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions;
@@ -810,6 +811,13 @@ class StandingQuestionTest {
   }
 
   @Test
+  @ExpectedFailure(value = "changes-under-churn-are-hidden", showing = "a report of the fall")
+  void andThoughTheQuestionHasNoNow() throws Exception {
+    beginWindowAt("'2027-01-01'");
+    aFallIsFoundThoughEveryAnswerLacksAnotherSite();
+  }
+
+  @Test
   void andThoughLateRecordsTakeAllTheRoomForPastTicks() throws Exception {
     pact.budgetShare = 0.5 / 60;
     long fall = now + 40 * MINUTE;
@@ -862,11 +870,7 @@ class StandingQuestionTest {
   /** The site adds the present length of the window to a late record's time, here 15 minutes. */
   @Test
   void aLateRecordIsOwedUntilAWindowThatBeginsAtTheHourLetsItGo() throws Exception {
-    ObjectNode body =
-        JSON.createObjectNode()
-            .put("sql", SQL.replace("now() - INTERVAL '15' MINUTE", "date_trunc('hour', now())"));
-    new JsonFiles<>(new FileDisk(folder.resolve("saved")), SavedQuestion.class)
-        .write("scans", new SavedQuestion("scans", "", "alice", "", body));
+    beginWindowAt("date_trunc('hour', now())");
     long hour = now;
     passAndCatchUp(74);
     IntStream.range(45, 60).forEach(minute -> pact.rowsAsOf.put(hour + minute * MINUTE, SCAN));
@@ -887,6 +891,29 @@ class StandingQuestionTest {
     }
 
     assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  @ExpectedFailure(value = "watch-owed-too-little", showing = "a word of the attack's tick")
+  void andThoughTheSecondStaysAwayForOverADay() throws Exception {
+    question.renew(lasting(), false);
+    long attack = now + 2 * MINUTE;
+    pact.whileAsked = () -> pact.rowsAsOf.put(attack, pact.missing.length == 0 ? SCAN : "");
+    pass(1);
+    pact.missing = new String[] {"there"};
+    passAndCatchUp(3);
+    pact.missing = new String[] {"yonder"};
+    passAndCatchUp(25 * 60);
+    pact.missing = new String[0];
+    passAndCatchUp(90);
+
+    assertThat(posted)
+        .as("a word of the attack's tick")
+        .anyMatch(
+            event ->
+                event.has("appeared")
+                    || (event.has("from")
+                        && Timestamps.parse(event.path("from").asText()) <= attack));
   }
 
   @Test
@@ -1267,6 +1294,13 @@ class StandingQuestionTest {
     pass(5);
 
     assertThat(values("code")).containsExactly("query_failed");
+  }
+
+  private void beginWindowAt(String start) throws IOException {
+    ObjectNode body =
+        JSON.createObjectNode().put("sql", SQL.replace("now() - INTERVAL '15' MINUTE", start));
+    new JsonFiles<>(new FileDisk(folder.resolve("saved")), SavedQuestion.class)
+        .write("scans", new SavedQuestion("scans", "", "alice", "", body));
   }
 
   private void catchUp() throws InterruptedException {

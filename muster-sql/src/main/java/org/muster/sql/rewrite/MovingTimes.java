@@ -1,13 +1,12 @@
 package org.muster.sql.rewrite;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Apply;
@@ -22,6 +21,9 @@ import org.muster.sql.tree.TimeBand.Comparison;
  * How the rows that a query takes from the logs depend on {@code now()}. The binder makes a
  * constant of that, so the query is bound at two instants, and the constants that differ are the
  * moving ones.
+ *
+ * <p>A bound parts newer records from older ones, and the records on either side may be the ones
+ * that count. So it is taken both for a start and for an end, unless its place proves otherwise.
  */
 final class MovingTimes {
   /** Every field of a time differs after this. */
@@ -32,12 +34,23 @@ final class MovingTimes {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   /**
+   * Where a constant stands.
+   *
+   * @param scan the number of the scan of a log whose records must all pass its test, or 0
+   * @param onlyAdds whether a record that passes the test can take no row away from those that
+   *     other records give
+   */
+  private record Place(int scan, boolean onlyAdds) {
+    static final Place UNKNOWN = new Place(0, false);
+  }
+
+  /**
    * A constant of a query.
    *
    * @param test how a column is compared with it, or UNRECOGNIZED if none is
    * @param subject what is done to that column first, or UNRECOGNIZED if nothing is
    */
-  private record Use(Constant value, Operator test, Operator subject) {
+  private record Use(Constant value, Operator test, Operator subject, Place place) {
     Optional<Long> millis() {
       if (value.isNull()) {
         return Optional.empty();
@@ -56,27 +69,61 @@ final class MovingTimes {
   private final List<Window.Edge> ends = new ArrayList<>();
   private boolean isObscure;
 
-  /** The binder gives the simplified query, with {@code now()} meaning an instant. */
+  /** The starts that may be ends, as in NOT EXISTS. */
+  private final List<Window.Edge> doubtfulStarts = new ArrayList<>();
+
+  /** For the start that would follow each end, the scans that stop there. */
+  private final SetMultimap<Window.Edge, Integer> stoppedScans = LinkedHashMultimap.create();
+
+  /** The binder binds the query with {@code now()} meaning an instant. */
   MovingTimes(Instant asOf, Function<Instant, QueryTree> binder) {
     this.asOf = asOf.toEpochMilli();
-    this.binder = binder;
-    QueryTree query = binder.apply(asOf);
+    this.binder = binder.andThen(Optimizer::simplify);
+    QueryTree bound = binder.apply(asOf);
+    QueryTree query = Optimizer.simplify(bound);
     List<Use> own = usesOf(query);
-    List<Use> others = usesOf(binder.apply(otherThan(asOf)));
-    isObscure = own.size() != others.size() || NewestRecord.boundsAWindow(query.root());
+    List<Use> others = usesOf(this.binder.apply(otherThan(asOf)));
+    isObscure = own.size() != others.size() || NewestRecord.boundsAWindow(bound.root());
     for (int at = 0; at < own.size() && own.size() == others.size(); at++) {
       if (!own.get(at).equals(others.get(at))) {
         note(at, own.get(at), others.get(at));
       }
     }
-    // Where only some scans end, the others' later records may be all that counts, as in NOT IN.
     long scans = logScansIn(query.root());
-    for (Window.Edge end : starts.isEmpty() ? Set.<Window.Edge>of() : new LinkedHashSet<>(ends)) {
-      if (Collections.frequency(ends, end) < scans
-          && end.movesAt() - end.value() >= SECOND_MILLIS) {
-        starts.add(shifted(end, 1));
+    for (Window.Edge start : stoppedScans.keySet()) {
+      if (stoppedScans.get(start).stream().filter(scan -> scan != 0).count() < scans) {
+        noteLaterRecords(start);
       }
     }
+    doubtfulStarts.forEach(this::noteEarlierRecords);
+  }
+
+  /** The records after an end are read too, and may be all that counts, as in NOT IN. */
+  private void noteLaterRecords(Window.Edge start) {
+    if (lengthAfter(start) >= SECOND_MILLIS) {
+      starts.add(start);
+    } else {
+      isObscure |= lengthAfter(start) > 0;
+    }
+  }
+
+  /** A record may count only once it is older than this start, and until it passes another. */
+  private void noteEarlierRecords(Window.Edge start) {
+    if (start.period() > 1) {
+      isObscure |=
+          starts.stream()
+              .anyMatch(
+                  other ->
+                      other.period() == 1
+                          && lengthAfter(other) < lengthAfter(start) + start.period());
+    } else if (starts.stream().anyMatch(other -> !other.equals(start))) {
+      ends.add(shifted(start, -2));
+    }
+  }
+
+  /** How far a start lies before {@code now()} at the most. */
+  private static long lengthAfter(Window.Edge start) {
+    return start.movesAt() + start.period() - start.value();
   }
 
   private static long logScansIn(Node node) {
@@ -96,8 +143,8 @@ final class MovingTimes {
   static boolean differ(Term term, Term other) {
     List<Use> own = new ArrayList<>();
     List<Use> others = new ArrayList<>();
-    collect(term, own);
-    collect(other, others);
+    collect(term, Place.UNKNOWN, own);
+    collect(other, Place.UNKNOWN, others);
     return !own.equals(others);
   }
 
@@ -143,14 +190,20 @@ final class MovingTimes {
       ends.add(shifted(edge, edge.period() - 1));
     }
     switch (use.test) {
-      case LESS -> ends.add(shifted(edge, -1));
-      case LESS_OR_EQUAL -> ends.add(shifted(edge, unit - 1));
+      case LESS, LESS_OR_EQUAL -> {
+        Window.Edge end = shifted(edge, use.test == Operator.LESS ? -1 : unit - 1);
+        ends.add(end);
+        stoppedScans.put(shifted(edge.period() == 1 ? edge : end, 1), use.place.scan);
+      }
       default -> {
         if (edge.at(asOf) > asOf || (edge.period() == 1 && edge.value() == asOf)) {
           isObscure = true;
         } else {
           // Records have microseconds, so a sliding start must lie at the last window's very end.
           starts.add(shifted(edge, use.test == Operator.GREATER || edge.period() == 1 ? unit : 0));
+          if (!use.place.onlyAdds) {
+            doubtfulStarts.add(starts.getLast());
+          }
         }
       }
     }
@@ -193,25 +246,50 @@ final class MovingTimes {
       node = node.inputs().getFirst();
     }
     List<Use> uses = new ArrayList<>();
-    collect(node, uses);
+    collect(node, true, false, uses);
     return uses;
   }
 
-  private static void collect(Node node, List<Use> uses) {
+  /**
+   * @param onlyAdds see {@link Place}
+   * @param isCombined whether these rows are later combined with others
+   */
+  private static void collect(Node node, boolean onlyAdds, boolean isCombined, List<Use> uses) {
     switch (node) {
       case Node.Filter filter when filter.input() instanceof Node.ListScan -> {}
+      case Node.Filter filter when filter.input() instanceof Node.Scan scan ->
+          collect(
+              filter.condition(),
+              new Place(scan.definition().isLog() ? uses.size() + 1 : 0, onlyAdds),
+              uses);
       case Node.Values values ->
-          values.rows().forEach(row -> row.forEach(value -> collect(value, uses)));
+          values.rows().forEach(row -> row.forEach(value -> collect(value, Place.UNKNOWN, uses)));
+      case Node.Join join -> {
+        join.terms().forEach(term -> collect(term, Place.UNKNOWN, uses));
+        collect(join.left(), onlyAdds && join.kind() != Node.Join.Kind.FULL, true, uses);
+        collect(join.right(), onlyAdds && join.kind().needsMatch(), true, uses);
+      }
       default -> {
-        node.terms().forEach(term -> collect(term, uses));
-        node.inputs().forEach(input -> collect(input, uses));
+        node.terms().forEach(term -> collect(term, Place.UNKNOWN, uses));
+        // What is measured over one window may be set against what is measured over another.
+        boolean compares =
+            measures(node) && (isCombined || node.contains(Node.Union.class::isInstance));
+        node.inputs().forEach(input -> collect(input, onlyAdds && !compares, isCombined, uses));
       }
     }
   }
 
-  private static void collect(Term term, List<Use> uses) {
+  private static boolean measures(Node node) {
+    return switch (node) {
+      case Node.Aggregate aggregate -> !aggregate.measures().isEmpty();
+      case Node.Sort sort -> !sort.keepsAllRows();
+      default -> node instanceof Node.Window;
+    };
+  }
+
+  private static void collect(Term term, Place place, List<Use> uses) {
     if (term instanceof Constant constant) {
-      uses.add(new Use(constant, Operator.UNRECOGNIZED, Operator.UNRECOGNIZED));
+      uses.add(new Use(constant, Operator.UNRECOGNIZED, Operator.UNRECOGNIZED, Place.UNKNOWN));
     } else if (term instanceof Apply call) {
       Optional<Comparison> test =
           Comparison.of(call)
@@ -220,10 +298,16 @@ final class MovingTimes {
       if (test.isPresent() && test.get().second() instanceof Constant bound) {
         Operator subject =
             test.get().first() instanceof Apply made ? made.operator() : Operator.UNRECOGNIZED;
-        uses.add(new Use(bound, test.get().operator(), subject));
-        collect(test.get().first(), uses);
+        uses.add(new Use(bound, test.get().operator(), subject, place));
+        collect(test.get().first(), Place.UNKNOWN, uses);
       } else {
-        call.arguments().forEach(argument -> collect(argument, uses));
+        Place inner =
+            switch (call.operator()) {
+              case AND -> place;
+              case OR -> new Place(0, place.onlyAdds);
+              default -> Place.UNKNOWN;
+            };
+        call.arguments().forEach(argument -> collect(argument, inner, uses));
       }
     }
   }

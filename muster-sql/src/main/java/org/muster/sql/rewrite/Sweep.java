@@ -91,7 +91,7 @@ public final class Sweep {
     return new Constant(SqlType.TIMESTAMP, 1000 * millis);
   }
 
-  private static Optional<Variable> timeOf(Node.Scan scan) {
+  static Optional<Variable> timeOf(Node.Scan scan) {
     return scan.definition()
         .timePosition()
         .filter(_ -> scan.definition().isLog())

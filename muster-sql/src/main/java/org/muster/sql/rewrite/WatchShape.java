@@ -37,7 +37,7 @@ public record WatchShape(
     QueryTree query = binder.apply(asOf);
     QueryTree other = binder.apply(MovingTimes.otherThan(asOf));
     QueryTree simple = Optimizer.simplify(query);
-    MovingTimes times = new MovingTimes(asOf, binder.andThen(Optimizer::simplify));
+    MovingTimes times = new MovingTimes(asOf, binder);
     QueryTree widened = Optimizer.simplify(Sweep.widened(query, other));
     boolean keepsAWindow =
         MovingTimes.differ(widened, Optimizer.simplify(Sweep.widened(other, query)));

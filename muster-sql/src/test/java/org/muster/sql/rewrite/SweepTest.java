@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
 import org.muster.sql.Planner;
@@ -182,6 +183,23 @@ class SweepTest {
           ts BETWEEN $60s AND $5s UNION SELECT src_ip FROM firewall WHERE ts BETWEEN $60s AND $5s | 55
           ts BETWEEN $60s AND now() AND src_ip IN (SELECT src_ip FROM firewall) | 60
           ts > $60s GROUP BY 1 HAVING max(ts) - min(ts) > INTERVAL '1 second' | 60
+          src_ip NOT IN (SELECT src_ip FROM flows WHERE ts < $5s) | 5
+          src_ip NOT IN (SELECT src_ip FROM flows WHERE ts < date_trunc('minute', now())) | 60
+          ts > $3600s GROUP BY 1 HAVING count(*) FILTER (WHERE ts < $5s) = 0 | 5
+          ts > $3600s GROUP BY 1 HAVING sum(CASE WHEN ts < $5s THEN 1 ELSE 0 END) = 0 | 5
+          ts > $3600s GROUP BY 1 HAVING NOT bool_or(ts <= $5s) AND bool_or(ts >= $5s) | 5
+          ts > $3600s AND (ts < $5s OR dst_port = 23) GROUP BY 1 HAVING min(dst_port) = 23 | 5
+          ts > $600s AND src_ip NOT IN (SELECT src_ip FROM flows WHERE ts > $540s) | 60
+          ts > $600s EXCEPT SELECT src_ip FROM flows WHERE ts > $540s | 60
+          ts > $600s GROUP BY 1 HAVING count(*) FILTER (WHERE ts > $540s) = 0 | 60
+          ts > $600s AND (SELECT count(*) FROM firewall WHERE ts > $540s) = 0 | 60
+          ts BETWEEN (SELECT $35s) AND (SELECT $30s) | 5
+          ts > $600s AND src_ip IN (SELECT src_ip FROM firewall WHERE ts > $605s) | 600
+          ts > $600s AND src_ip NOT IN (SELECT src_ip FROM firewall WHERE ts > $605s) | 600
+          ts BETWEEN $60s AND $5s GROUP BY 1 HAVING count(*) > 3 | 55
+          ts > $60s AND ts = (SELECT max(ts) FROM flows) ORDER BY ts DESC LIMIT 5 | 60
+          ts > $60s AND ts < (SELECT min(ts) FROM firewall) + INTERVAL '1 hour' | 60
+          ts > $60s AND NOT EXISTS (SELECT 1 FROM firewall w WHERE w.src_ip = flows.src_ip AND w.ts < flows.ts) | 60
           """)
   void noRecordCanFallBetweenTwoTicks(String clauses, int seconds) {
     WatchShape shape =
@@ -210,7 +228,17 @@ class SweepTest {
         "extract(epoch FROM ts) > extract(epoch FROM now()) - 300",
         "date_trunc('hour', ts) > now() - INTERVAL '5 minutes'",
         "ts > (SELECT max(ts) FROM flows) - INTERVAL '5 minutes'",
-        "ts >= (SELECT date_trunc('hour', max(ts)) FROM firewall)"
+        "ts >= (SELECT date_trunc('hour', max(ts)) FROM firewall)",
+        "ts > (SELECT ts FROM flows ORDER BY ts DESC LIMIT 1) - INTERVAL '5 s'",
+        "true GROUP BY src_ip HAVING max(ts) > (SELECT max(ts) FROM flows) - INTERVAL '5 s'",
+        "extract(epoch FROM ts) > (SELECT max(extract(epoch FROM ts)) FROM flows) - 5",
+        "date_trunc('minute', ts) = (SELECT date_trunc('minute', max(ts)) FROM flows)",
+        "ts > (SELECT percentile_disc(0.99) WITHIN GROUP (ORDER BY ts) FROM flows)",
+        "src_ip IN (SELECT src_ip FROM flows ORDER BY ts DESC LIMIT 100)",
+        "src_ip IN (SELECT src_ip FROM (SELECT src_ip, rank() OVER (ORDER BY ts DESC) n FROM flows) r WHERE n < 9)",
+        "EXISTS (SELECT 1 FROM (SELECT DISTINCT ON (site) ts FROM flows ORDER BY site, ts DESC) l WHERE flows.ts > l.ts - INTERVAL '5 s')",
+        "NOT EXISTS (SELECT 1 FROM flows g WHERE g.site = flows.site AND g.ts > flows.ts + INTERVAL '5 s')",
+        "ts > now() - INTERVAL '61 minutes' AND src_ip NOT IN (SELECT src_ip FROM flows WHERE ts >= date_trunc('hour', now()))"
       })
   void aWindowThatCannotBeFoundIsObscure(String window) {
     assertThat(shape("SELECT 1 FROM flows WHERE " + window).isObscure()).isTrue();
@@ -241,6 +269,14 @@ class SweepTest {
                 new Attachments(List.of(ports), NetworkDirectory.NONE),
                 NOW);
     assertThat(shape.matched().get("ports")).containsExactlyInAnyOrder(0, 2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("org.muster.sql.Cookbook#questions")
+  void theCookbooksQuestionsNeedNoWarningAndNoShortInterval(String sql) {
+    assertThat(shape(sql).isObscure()).isFalse();
+    assertThat(shape(sql).window().map(Window::stride).orElse(Long.MAX_VALUE))
+        .isGreaterThanOrEqualTo(299_999);
   }
 
   private static Set<String> swept(String sql) {
