@@ -1,6 +1,6 @@
 # Under churn, a standing question reported no fall
 
-**Fixed.** A wrong answer.
+**Partly fixed.** A wrong answer.
 
 **Found by** a model tester, by reading.
 
@@ -22,4 +22,6 @@
 
 **Test.** `StandingQuestionTest.aFallIsFoundThoughEveryAnswerLacksAnotherSite`, `andThoughLateRecordsTakeAllTheRoomForPastTicks` and `noChangeIsInventedThoughEveryAnswerLacksAnotherSite`. The scripted pact had to learn the new question. `StandingQuestionsIT.twoTicksOverOtherSitesAreComparedInOneQuestion` asks it of real peers.
 
-**Cost.** Without `--only-new`, a tick whose values and sites both differ costs a question of twice the size, and one more tick if anything has changed. In a large pact that is most ticks. They are paced like any past tick, so a watch that is at its limit is asked half as often. That was not measured at scale. A question without `now()` has no earlier instant, and is still judged by growth alone.
+**Cost.** Without `--only-new`, a tick whose values and sites both differ costs a question of twice the size, and one more tick if anything has changed. In a large pact that is most ticks. They are paced like any past tick, so a watch that is at its limit is asked half as often. That was not measured at scale.
+
+**Still open.** A question without `now()` has no earlier instant, and is still judged by growth alone. `StandingQuestionTest.andThoughTheQuestionHasNoNow` shows it. No fix has been tried. One would have to read each site at the snapshot of the earlier tick.

@@ -1,6 +1,6 @@
 # A late flow was missed if its entry had left the list
 
-**Fixed.** A missed alarm, with no word.
+**Partly fixed.** A missed alarm, with no word.
 
 **Found by** a model tester, on real processes.
 
@@ -14,4 +14,6 @@
 
 **Test.** `AlarmsTest.anEntryThatHasLeftMatchesTheLateRecordsOfItsTimeAndNoLaterOnes`. The seeded runs now demand such matches too.
 
-**Cost.** For an hour after a list has changed, records from before that cost a past tick. One that comes later still is matched against the present list.
+**Cost.** For an hour after a list has changed, records from before that cost a past tick.
+
+**Still open.** A record that comes later still is matched against the present list, and the watch does not tell of that. `AlarmsTest.andThoughTheyAreOverAnHourLate` shows it. No fix has been tried. One would have to keep the entries that have left for as long as the logs, and within the lists' 32 MB.

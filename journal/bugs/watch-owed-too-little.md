@@ -1,6 +1,6 @@
 # A watch owed less than it had missed
 
-**Fixed.** Three kinds of missed alarm, with no word.
+**Partly fixed.** Three kinds of missed alarm, with no word.
 
 **Found by** a model tester, on real processes.
 
@@ -16,4 +16,6 @@
 
 The oracle now also draws a threshold that needs two flows, at any sites and stored at any times (`AlarmsTest.aThresholdIsFoundThoughItsRecordsAreLateAndItsSitesAwayInTurn`). With the third bug planted, 5 of 14 seeds failed, and those are kept. With the first planted none did, so only its own test guards it.
 
-**Cost.** A rolling restart has a threshold's ticks asked once more. Sites that are not all back together within a day are never read together, and that is not reported: each answer named whom it lacked, and met the minimum coverage.
+**Cost.** A rolling restart has a threshold's ticks asked once more.
+
+**Still open.** Sites that are not all back together within a day are never read together, and that is not reported: each answer named whom it lacked, and met the minimum coverage. `StandingQuestionTest.andThoughTheSecondStaysAwayForOverADay` shows it. Posting such ticks as `skipped` is one line, but a large pact is never whole, so every threshold would post that for ever and hide the real skips. It was not built.

@@ -17,6 +17,7 @@ import org.muster.sql.tree.Folding;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.ZoneOffsets;
 import org.muster.sql.typing.Arithmetic;
 import org.muster.sql.typing.Conversions;
 
@@ -73,10 +74,7 @@ final class TimeZone {
             Terms.test(Operator.GREATER, time, new Constant(SqlType.TIMESTAMP, to)));
     return Arithmetic.add(
         time,
-        Terms.failIf(
-            outside,
-            "a time zone is applied only to times from ten years before now() to one year after",
-            zone.shift(time, from - IntervalText.DAY, to + IntervalText.DAY)));
+        ZoneOffsets.of(outside, zone.shift(time, from - IntervalText.DAY, to + IntervalText.DAY)));
   }
 
   /** Abbreviations and offsets are left out, because PostgreSQL reads them by rules of its own. */

@@ -16,6 +16,7 @@ import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.TimeBand.Comparison;
+import org.muster.sql.tree.ZoneOffsets;
 
 /**
  * How the rows that a query takes from the logs depend on {@code now()}. The binder makes a
@@ -87,6 +88,10 @@ final class MovingTimes {
     for (int at = 0; at < own.size() && own.size() == others.size(); at++) {
       if (!own.get(at).equals(others.get(at))) {
         note(at, own.get(at), others.get(at));
+        // A time that is compared with nothing may be moved before it is.
+        isObscure |=
+            own.get(at).test == Operator.UNRECOGNIZED
+                && query.root().contains(MovingTimes::shiftsATime);
       }
     }
     long scans = logScansIn(query.root());
@@ -124,6 +129,18 @@ final class MovingTimes {
   /** How far a start lies before {@code now()} at the most. */
   private static long lengthAfter(Window.Edge start) {
     return start.movesAt() + start.period() - start.value();
+  }
+
+  private static boolean shiftsATime(Node node) {
+    boolean tests = node instanceof Node.Filter || node instanceof Node.Join;
+    return node.terms().stream().anyMatch(term -> shiftsATime(term, tests));
+  }
+
+  private static boolean shiftsATime(Term term, boolean isTested) {
+    return term instanceof Apply call
+        && (((call.is(Operator.ADD) || call.is(Operator.SUBTRACT))
+                && (call.type().isTimestamp() || (isTested && call.type().isInterval())))
+            || call.arguments().stream().anyMatch(argument -> shiftsATime(argument, isTested)));
   }
 
   private static long logScansIn(Node node) {
@@ -290,7 +307,7 @@ final class MovingTimes {
   private static void collect(Term term, Place place, List<Use> uses) {
     if (term instanceof Constant constant) {
       uses.add(new Use(constant, Operator.UNRECOGNIZED, Operator.UNRECOGNIZED, Place.UNKNOWN));
-    } else if (term instanceof Apply call) {
+    } else if (term instanceof Apply call && !ZoneOffsets.isOne(call)) {
       Optional<Comparison> test =
           Comparison.of(call)
               .map(each -> each.first() instanceof Constant ? each.withFirst(each.second()) : each)
@@ -298,6 +315,8 @@ final class MovingTimes {
       if (test.isPresent() && test.get().second() instanceof Constant bound) {
         Operator subject =
             test.get().first() instanceof Apply made ? made.operator() : Operator.UNRECOGNIZED;
+        // A local time is no instant, so its bound says nothing of a record's age.
+        subject = ZoneOffsets.areIn(test.get().first()) ? Operator.CASE : subject;
         uses.add(new Use(bound, test.get().operator(), subject, place));
         collect(test.get().first(), Place.UNKNOWN, uses);
       } else {

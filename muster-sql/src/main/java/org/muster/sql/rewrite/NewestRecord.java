@@ -35,6 +35,9 @@ final class NewestRecord {
   /** Those origins whose choice a later record can change. */
   private final Set<Object> moving = new HashSet<>();
 
+  /** The columns that are computed from times, such as their minutes. */
+  private final Set<Term> computed = new HashSet<>();
+
   private NewestRecord() {}
 
   /** The query's last LIMIT is not taken for a window, since its rows show that it cuts. */
@@ -51,8 +54,8 @@ final class NewestRecord {
     follow(node);
     return switch (node) {
       case Node.Sort sort -> !sort.keepsAllRows() && favoursTheNewest(sort.order(), List.of());
-      case Node.Join join -> join.terms().stream().anyMatch(this::isBound) || seeksLater(join);
-      case Node.Filter _, Node.Aggregate _ -> node.terms().stream().anyMatch(this::isBound);
+      case Node.Join _, Node.Filter _, Node.Aggregate _ ->
+          node.terms().stream().anyMatch(this::isBound) || seeksLater(node);
       default -> false;
     };
   }
@@ -76,6 +79,13 @@ final class NewestRecord {
 
   private void derive(Variable column, Term value) {
     origins.putAll(column, originsOf(value));
+    if (isComputed(value)) {
+      computed.add(column);
+    }
+  }
+
+  private boolean isComputed(Term value) {
+    return value instanceof Apply || computed.contains(value);
   }
 
   private void choose(Variable column, Aggregation measure, Object origin) {
@@ -90,17 +100,17 @@ final class NewestRecord {
   }
 
   private void choose(Variable column, WindowFunction function, Node.Window window) {
-    boolean isNeighbour =
-        function.function() == WindowCall.Function.LAG
-            || function.function() == WindowCall.Function.LEAD;
-    if (isNeighbour) {
-      function.arguments().forEach(argument -> derive(column, argument));
+    if (function.function() == WindowCall.Function.LAG
+        || function.function() == WindowCall.Function.LEAD) {
+      function.arguments().forEach(argument -> origins.putAll(column, originsOf(argument)));
+      return;
     } else if (function.aggregation() != null) {
       choose(column, function.aggregation(), column);
     } else if (function.arguments().stream().anyMatch(this::isTimed)) {
       origins.put(column, column);
       moving.add(column);
-    } else if (favoursTheNewest(function.order(), window.partition())) {
+    }
+    if (!isTimed(column) && favoursTheNewest(function.order(), window.partition())) {
       moving.add(column);
       if (window.partition().isEmpty()) {
         origins.putAll(column, Set.of(OWN, column));
@@ -129,26 +139,36 @@ final class NewestRecord {
     return read.size() > 1 && read.stream().anyMatch(moving::contains) && !isLookUp(test);
   }
 
-  private static boolean isLookUp(Term test) {
+  private boolean isLookUp(Term test) {
     return test instanceof Apply call
         && (call.is(Operator.EQUAL) || call.is(Operator.IS_NOT_DISTINCT_FROM))
-        && call.arguments().stream().allMatch(Variable.class::isInstance);
+        && call.arguments().stream().noneMatch(this::isComputed);
   }
 
   /** Whether a row may count only until a record comes that is later by any length of time. */
-  private boolean seeksLater(Node.Join join) {
-    List<Variable> right = join.right().outputs();
+  private boolean seeksLater(Node node) {
+    return switch (node) {
+      case Node.Join join when !join.kind().needsMatch() ->
+          seeksLater(node.terms(), join.left().outputs(), join.right().outputs());
+      // A correlated subquery's rows are joined with the distinct values of the outer ones.
+      case Node.Filter(Node.Join join, Term condition)
+          when join.right() instanceof Node.Aggregate outer && outer.measures().isEmpty() ->
+          seeksLater(List.of(condition), outer.outputs(), join.left().outputs());
+      default -> false;
+    };
+  }
+
+  private boolean seeksLater(List<Term> conditions, List<Variable> own, List<Variable> sought) {
     List<Term> tests =
-        Terms.conjuncts(Terms.and(join.conditions())).stream()
+        Terms.conjuncts(Terms.and(conditions)).stream()
             .filter(test -> !test.is(Operator.EQUAL) && !test.is(Operator.IS_NOT_DISTINCT_FROM))
-            .filter(test -> readsATimeOf(test, right) && readsATimeOf(test, join.left().outputs()))
+            .filter(test -> readsATimeOf(test, sought) && readsATimeOf(test, own))
             .toList();
-    return !join.kind().needsMatch()
-        && !tests.isEmpty()
+    return !tests.isEmpty()
         && tests.stream()
             .flatMap(test -> Comparison.of(test).stream())
-            .map(test -> test.second().readsOnly(right) ? test.withFirst(test.second()) : test)
-            .filter(test -> test.first().readsOnly(right) && isSteadyTime(test.first()))
+            .map(test -> test.second().readsOnly(sought) ? test.withFirst(test.second()) : test)
+            .filter(test -> test.first().readsOnly(sought) && isSteadyTime(test.first()))
             .map(Comparison::operator)
             .noneMatch(test -> test == Operator.LESS || test == Operator.LESS_OR_EQUAL);
   }

@@ -197,9 +197,11 @@ class SweepTest {
           ts > $600s AND src_ip IN (SELECT src_ip FROM firewall WHERE ts > $605s) | 600
           ts > $600s AND src_ip NOT IN (SELECT src_ip FROM firewall WHERE ts > $605s) | 600
           ts BETWEEN $60s AND $5s GROUP BY 1 HAVING count(*) > 3 | 55
+          ts > $60s AND extract(hour FROM ts::timestamptz AT TIME ZONE 'Europe/Berlin') < 6 | 60
           ts > $60s AND ts = (SELECT max(ts) FROM flows) ORDER BY ts DESC LIMIT 5 | 60
           ts > $60s AND ts < (SELECT min(ts) FROM firewall) + INTERVAL '1 hour' | 60
           ts > $60s AND NOT EXISTS (SELECT 1 FROM firewall w WHERE w.src_ip = flows.src_ip AND w.ts < flows.ts) | 60
+          ts > $60s AND (SELECT count(*) FROM firewall w WHERE w.ts < flows.ts) = 0 | 60
           """)
   void noRecordCanFallBetweenTwoTicks(String clauses, int seconds) {
     WatchShape shape =
@@ -238,6 +240,11 @@ class SweepTest {
         "src_ip IN (SELECT src_ip FROM (SELECT src_ip, rank() OVER (ORDER BY ts DESC) n FROM flows) r WHERE n < 9)",
         "EXISTS (SELECT 1 FROM (SELECT DISTINCT ON (site) ts FROM flows ORDER BY site, ts DESC) l WHERE flows.ts > l.ts - INTERVAL '5 s')",
         "NOT EXISTS (SELECT 1 FROM flows g WHERE g.site = flows.site AND g.ts > flows.ts + INTERVAL '5 s')",
+        "(SELECT count(*) FROM flows g WHERE g.site = flows.site AND g.ts > flows.ts + INTERVAL '5 s') = 0",
+        "src_ip IN (SELECT src_ip FROM (SELECT src_ip, count(*) OVER (ORDER BY ts DESC) n FROM flows) r WHERE n < 9)",
+        "EXISTS (SELECT 1 FROM (SELECT date_trunc('minute', ts) m FROM flows) f WHERE m = (SELECT max(date_trunc('minute', ts)) FROM flows))",
+        "ts > (SELECT now() - INTERVAL '1 hour') + INTERVAL '3595 s'",
+        "ts::timestamptz AT TIME ZONE 'America/Lima' > now()::timestamptz AT TIME ZONE 'America/Lima' - INTERVAL '5 s'",
         "ts > now() - INTERVAL '61 minutes' AND src_ip NOT IN (SELECT src_ip FROM flows WHERE ts >= date_trunc('hour', now()))"
       })
   void aWindowThatCannotBeFoundIsObscure(String window) {
