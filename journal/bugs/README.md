@@ -283,6 +283,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Editing a blocklist of one entry with words froze all lists](short-list-with-words-could-not-be-edited.md)
 - [A tick that was made up read up to the present](past-tick-read-up-to-the-present.md)
 - [The shell went on with an earlier answer or list after a failed `\fetch` or `\attach`](shell-went-on-after-a-failed-fetch.md)
+- [The shell asked after a failed `\coverage`, and a failed script exited with 0](shell-asked-after-a-failed-coverage.md)
+- [The catalogue gave DuckDB's meanings, and lacked what tools ask for](catalogue-gave-duckdbs-meanings.md)
 - [Masking changed numbers and counts without its warning](masking-changed-computed-values-unwarned.md)
 - [Lines that were shipped to 0.2.0 were stored twice if they were read again after the upgrade](lines-shipped-before-the-upgrade-doubled.md)
 - [A backlog's unreadable records left their gap at the wrong time](backlogs-gap-was-dated-by-arrival.md)
@@ -739,7 +741,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A feed beside WebSockets could not be fetched](feed-was-asked-for-an-upgrade.md)
 - [An erasure on a full disk let the address back](erasure-on-a-full-disk-let-the-address-back.md)
 - [The missing sites could not be asked once one of them had left](departed-site-blocked-asking-the-missing.md)
-- [The catalogue's types lack their receiving functions](types-lack-their-receiving-functions.md)
+- [The catalogue's types lacked their receiving functions](types-lack-their-receiving-functions.md)
+- [Commands could not be told to trust a private CA](commands-could-not-trust-a-private-ca.md)
 - [Drivers' look-ups of types and keys failed in the catalogue](drivers-look-ups-failed-in-the-catalogue.md)
 - [`EXPLAIN` at a site without logs predicted a wait of minutes](site-without-logs-predicted-a-long-wait.md)
 - [On links that keep breaking, the last check can miss the deadline](last-check-misses-the-deadline.md)
@@ -876,6 +879,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
+- [A pattern of thousands of logs took minutes over one rotation](large-pattern-was-slow-over-a-rotation.md)
 - [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
 - [A reboot leaves a gap though it has lost nothing](reboot-leaves-a-needless-gap.md)
 - [An FTD's file of 0.4.0 is held when it is imported again](ftds-old-file-is-held.md)
