@@ -179,6 +179,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [A hole near a log's start has its lines read again](hole-near-a-logs-start.md)
 - [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
 - [An FTD's connection counted twice in two imports](ftds-two-imports-count-twice.md)

@@ -23,3 +23,5 @@ A log that gives no record after the one with the next number has begun has gone
 
 `aNewDeviceWithTheNextNumberHidesNoDeadOne`, `aHostThatDoesNotGoOnInTheNextLogIsMissed` and `aLiveTokenWhoseRecordsAreUnevenlyLateIsMissed` failed before, in six cases.
 A series that resumes under the next number after a silence, and a backfill of five or more overlapping files, are now missed for a week. A newcomer still passes for a successor if it begins within the other's three pauses, and both name the same host or none.
+
+A further model tester showed that a log which began beside a live lower number, and soon died, was never missed. When the two turned out to be two senders, its own pauses were dropped with the inherited ones. It now keeps them: `SenderRecordTest.aDeviceThatBeganBesideItsNeighbourIsMissedByItsOwnHabits`.

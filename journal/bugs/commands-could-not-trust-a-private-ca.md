@@ -12,3 +12,5 @@ Documenting `javax.net.ssl.trustStore` lost, because it takes a key store where 
 **Test.** `SiteRulesIT.theApiLeavesLoopbackOnlyWithTls`.
 
 **Cost.** Over HTTPS, a command now fails if that variable names a file that cannot be read.
+
+**Attempt to break it.** A model tester had a wrong CA and a wrong name refused. A PEM file that also holds a key is refused too.

@@ -12,3 +12,5 @@ The first form held every row of that second, in any zone, which `PostedRowsTest
 **Test.** `OtherFormatTest.anErasedFlowStaysOutWithOrWithoutItsFraction`.
 
 **Cost.** An erasure takes up to 200 kB more, and each row that is dated before one has two more hashes looked up. Erasures of 0.4.0 lack these hashes.
+
+**Attempt to break it.** It held for a model tester, also for a shipped record. An FTD's event that the site had never seen, and that began a second before an erased teardown, was stored.

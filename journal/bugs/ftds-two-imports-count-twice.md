@@ -19,3 +19,5 @@ A running source reads rows only if another has stored the other kind for that t
 Matching more closely would have mended some of those. But nothing shows that two sources are one device, so such records are now held. `OtherFormatTest.noLaterConnectionWithTheSamePortsIsLost` shows it, and the first test now demands the hold where it had demanded none.
 An event near another sensor's row of no packets is held needlessly, since it cannot be told from a teardown that 0.4.0 stored.
 The same tester's 60,000 events of one pair of ports took minutes, since each was compared with all the others. The store now returns only rows of the other kind.
+
+For a further model tester all five cases were held with a gap, and an erasure removed the held record.

@@ -24,3 +24,5 @@ That is one run each, in 1 GB, and the two changes were not timed apart. Every l
 **Test.** None shows the time. `BatchLogTest.aPositionIsTheLastOneWhereverItsBatchIs` holds the memory to the ledger.
 
 **Cost.** Up to 4 MB of the heap for positions that were looked up, and those of the batch log.
+
+**Attempt to break it.** A model tester took six rotating logs through eight undone imports and erasures, with reloads and two kills. All 10,266 lines were stored once, with one `unwatched` gap that was not traced. Failed commits and retention were not tried.

@@ -14,9 +14,8 @@
 
 **Test.** `AlarmsTest.anEntryThatHasLeftMatchesTheLateRecordsOfItsTimeAndNoLaterOnes`. The seeded runs now demand such matches too.
 
-**Cost.** For an hour after a list has changed, records from before that cost a past tick. One that comes later still is matched against the present list.
-
-**Attempt to break it.** For a model tester all ten late flows of departed entries were reported, across a kill, with no false alarm.
 **Cost.** For an hour after a list has changed, records from before that cost a past tick.
 
 **Still open.** A record that comes later still is matched against the present list, and the watch does not tell of that. `AlarmsTest.andThoughTheyAreOverAnHourLate` shows it. No fix has been tried. One would have to keep the entries that have left for as long as the logs, and within the lists' 32 MB.
+
+**Attempt to break it.** For a model tester all ten late flows of departed entries were reported, across a kill, with no false alarm.

@@ -20,3 +20,5 @@ The macro also made DuckDB's own `system.main.current_setting` callable, since f
 **Test.** `PostgresServerTest.aStatementOnTheCatalogueRunsAsItWasDescribed`, `aSettingsNameMayBeAParameter`, `aParameterOfTheCatalogueHasTheTypeOfItsUse`, `setConfigTakesABooleanParameter` and `offsetsCountInAnArrayWhereTheyDoInASingleTime`, and asyncpg in `PostgresClientsIT`.
 
 **Cost.** Describing a catalogue query with an untyped parameter takes a second request to the child process.
+
+**Attempt to break it.** A model tester's 42 statements gave no wrong row, and a binary `COPY` equalled its `SELECT`. Seven gave errors, such as `format` with `%%`, and parameters that are floats. An empty binary `COPY` failed in psycopg.

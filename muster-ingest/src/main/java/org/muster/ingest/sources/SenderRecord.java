@@ -1,6 +1,7 @@
 package org.muster.ingest.sources;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableSet;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -65,6 +66,10 @@ final class SenderRecord {
   private final @Nullable SenderRecord whole;
 
   private Pauses pauses = new Pauses();
+
+  /** The same object, unless it has taken over the habits of another. */
+  private final Pauses ownPauses = pauses;
+
   private final SenderClock clock = new SenderClock();
   private Way way = Way.BACKLOG;
 
@@ -245,7 +250,7 @@ final class SenderRecord {
     }
     if (successor != null && now - succeededAt > HANDOVER) {
       // They are two senders after all. A silence that is being shown must not vanish.
-      successor.pauses = successor.isSilent(now) ? successor.pauses : new Pauses();
+      successor.pauses = successor.isSilent(now) ? successor.pauses : successor.ownPauses;
       successor = null;
     }
     if (by == Way.BACKLOG) {
@@ -256,7 +261,9 @@ final class SenderRecord {
       }
       heardMillis = wall.millis();
       if (by != Way.SHIPPED || !goesOnWithABackfill(part, now)) {
-        pauses.noteBurst(now - lastBurst, now, heardMillis);
+        for (Pauses each : ImmutableSet.of(pauses, ownPauses)) {
+          each.noteBurst(now - lastBurst, now, heardMillis);
+        }
       }
       lastBurst = now;
       burstMillis = part.lastMillis;

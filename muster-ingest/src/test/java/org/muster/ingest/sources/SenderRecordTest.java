@@ -134,6 +134,20 @@ class SenderRecordTest {
   }
 
   @Test
+  void aDeviceThatBeganBesideItsNeighbourIsMissedByItsOwnHabits() {
+    senders.watchAnyNumber();
+    for (; second < 600; second++) {
+      if (second < 100 || second > 112) {
+        deliver("fw1.log", "", Way.WRITTEN, second);
+      }
+      if (second >= 100 && second < 110) {
+        deliver("fw2.log", "", Way.WRITTEN, second);
+      }
+    }
+    assertThat(senders.trouble().orElse("")).contains("fw2.log");
+  }
+
+  @Test
   void aQuietDeviceDoesNotKeepTheHabitsOfItsNeighbour() {
     senders.watchAnyNumber();
     for (; second < 600; second++) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
@@ -293,6 +294,22 @@ class UnusualLogsTest {
         ChangedFilesTest.drain(follower);
       }
     }
+    assertEachIsStoredOnce();
+  }
+
+  @Test
+  @ExpectedFailure(value = "hole-near-a-logs-start", showing = "held records")
+  void aHoleLiesWithinAFilesFirstLines() throws Exception {
+    List<byte[]> places = Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(6).toList();
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      writer.write(places.getFirst(), 0, 300);
+      fill(writer, places, 1, 3, 5);
+      try (FileFollower follower = follow(dated(live))) {
+        fill(writer, places, 0, 2, 4);
+        ChangedFilesTest.drain(follower);
+      }
+    }
+    assertThat(store.head().heldRecords()).as("held records").isZero();
     assertEachIsStoredOnce();
   }
 
