@@ -16,6 +16,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -119,6 +120,8 @@ class OtherFormatTest {
 
     store.withdraw(Withdrawal.ofImport(first));
     assertThat(store.head().heldRecords()).as("the only copy is kept").isOne();
+    FirewallLog.storeHeld(store);
+    assertThat(bytes()).isEqualTo(1_000);
   }
 
   @Test
