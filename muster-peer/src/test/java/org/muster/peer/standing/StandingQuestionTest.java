@@ -812,6 +812,7 @@ class StandingQuestionTest {
 
   @Test
   @ExpectedFailure(value = "changes-under-churn-are-hidden", showing = "a report of the fall")
+  @SuppressWarnings("JUnitMethodInvoked") // It is that very test, with another question.
   void andThoughTheQuestionHasNoNow() throws Exception {
     beginWindowAt("'2027-01-01'");
     aFallIsFoundThoughEveryAnswerLacksAnotherSite();
