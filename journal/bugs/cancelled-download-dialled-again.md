@@ -11,3 +11,6 @@
 **Test.** `BlocklistsTest.aCancelledDownloadDoesNotDialAgain`.
 
 **Cost.** None.
+
+**It came back once,** in a full run of the tests. By reading, an interruption that came between the request and the start of its watch ended the download without cancelling the exchange, and so did the time limit. The exchange is now cancelled on every way out.
+With 500 rounds of that test on crowded cores, 3 of 48 runs failed before, and none of 48 after. A pause that was put into that window did not show the fault, so the cause is likely, and not proved.

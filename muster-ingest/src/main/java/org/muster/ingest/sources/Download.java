@@ -78,7 +78,10 @@ public record Download(Path file, boolean announcesItsEnd) {
                   HttpResponse.BodyHandlers.ofFile(file), mostBytes));
       // Unless the exchange itself is cancelled, the client dials again when its connection closes.
       try (var _ = Interruption.watch(() -> reply.cancel(true))) {
-        return reply.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+        return reply.copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+      } finally {
+        // The interruption may have come before the watch began, or the time may have run out.
+        reply.cancel(true);
       }
     } catch (CompletionException failure) {
       Interruption.check();
